@@ -76,7 +76,7 @@ func (s *AuditSummary) addGap(firstIndex, lastIndex uint64) {
 }
 
 // ListAudit calls visit, oldest first, for the changes that the session's company made or that concern
-// it. It needs an operator. Each entry is verified against a quorum, and the summary's gaps name all
+// it. It needs an operator or PermissionAudit. Each entry is verified against a quorum, and the summary's gaps name all
 // entries in the range that no replica supplied, such as those that exceeded every disk budget.
 func (s *Session) ListAudit(ctx context.Context, options AuditOptions, visit func(AuditEntry) error) (summary AuditSummary, err error) {
 	head, err := s.readAuditAnchor(ctx, &wire.AuditQuery{})

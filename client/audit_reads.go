@@ -57,12 +57,12 @@ type readLogCursor struct {
 }
 
 // ListAuditReads calls visit for the reads by the session's company and of its keys. It needs an
-// operator. A read appears once for each replica that answered it, and the replicas' pages alternate.
+// operator or PermissionAudit. A read appears once for each replica that answered it, and the replicas' pages alternate.
 // It continues without a replica that fails, and returns those errors by company. Once all but f have
 // finished, the rest fail unless they finish within the same time again, or within 5 s.
 func (s *Session) ListAuditReads(ctx context.Context, options AuditReadOptions, visit func(AuditRead) error) (failures map[string]error, err error) {
-	if !s.isOperator {
-		return nil, fmt.Errorf("%w: only an operator may list reads", ErrDenied)
+	if err := s.requirePermission(ctx, s.company+"/", PermissionAudit, "list reads"); err != nil {
+		return nil, err
 	}
 	members := s.client.trust.getMembers()
 	var cursors []readLogCursor

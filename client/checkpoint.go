@@ -23,8 +23,8 @@ type Checkpoint struct {
 	member      int
 }
 
-// RequestCheckpoint has every replica take a checkpoint now, for a backup. It needs an operator. A
-// company gets one checkpoint in two seconds, and a further request waits.
+// RequestCheckpoint has every replica take a checkpoint now, for a backup. It needs an operator or
+// PermissionBackup. A company gets one checkpoint in two seconds, and a further request waits.
 func (s *Session) RequestCheckpoint(ctx context.Context) (*Checkpoint, error) {
 	member, err := s.client.trust.findMember(s.company)
 	if err != nil {

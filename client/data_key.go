@@ -44,7 +44,8 @@ type dataKeyCache struct {
 	mutex   sync.RWMutex
 	keys    map[issuerapi.DataKeyName]cachedKey
 	fetches map[issuerapi.DataKeyName]chan struct{}
-	// knownNamespaces have had a key or a prefetch.
+	// knownNamespaces holds the scopes that have had a key or a prefetch. With hasInnerScopes, not all are namespaces.
+	hasInnerScopes  atomic.Bool
 	knownNamespaces map[string]bool
 	prefetches      map[string]*prefetch
 	// writeVersions holds, by namespace, the highest version under which a session may encrypt.
@@ -247,7 +248,7 @@ func (t *Trust) buildInstall(record *wire.Namespace, name issuerapi.DataKeyName,
 	}
 	commitment := envelope.ComputeCommitment(id, key)
 	install := &wire.InstallDataKey{Namespace: name.Namespace, AccessVersion: record.AccessVersion, PreviousVersion: name.Version - 1, Commitment: commitment[:]}
-	owner, _ := operation.ParseNamespace(name.Namespace)
+	owner, _ := operation.ParseScope(name.Namespace)
 	for _, recipient := range record.Recipients {
 		wraps, err := t.wrapDataKeys(recipient, []envelope.DataKeyID{id}, []envelope.DataKey{key})
 		isUnusable := recipient.IsUnconfirmed || errors.Is(err, errUnusableWrappingKey)

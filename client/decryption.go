@@ -27,7 +27,12 @@ type encryptedResult struct {
 }
 
 func (r *encryptedResult) getDataKeyName() issuerapi.DataKeyName {
-	return issuerapi.DataKeyName{Namespace: r.namespace, Version: r.value.GetVersion().GetDataKeyVersion()}
+	return getDataKeyName(r.Key, r.namespace, r.value.GetVersion())
+}
+
+func getDataKeyName(key, namespace string, version *wire.VersionMetadata) issuerapi.DataKeyName {
+	scope := operation.GetDataKeyScope(key, namespace, version.GetScopeLength())
+	return issuerapi.DataKeyName{Namespace: scope, Version: version.GetDataKeyVersion()}
 }
 
 // countMissingDataKeys returns the number of results whose data key is not in the cache.

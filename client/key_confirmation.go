@@ -16,7 +16,7 @@ func newUnconfirmedKeyError(company string) error {
 // The owner and the writer need a wrap, and buildInstall omits that of any other such company. For the owner's own
 // writers, its issuer can confirm the key.
 func (s *Session) checkUnconfirmedKeys(ctx context.Context, namespace string, record *wire.Namespace) error {
-	owner, _ := operation.ParseNamespace(namespace)
+	owner, _ := operation.ParseScope(namespace)
 	for _, recipient := range record.GetRecipients() {
 		isOwner, isWriter := recipient.Company == owner.Company, recipient.Company == s.company
 		switch {

@@ -1,59 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// Permission is what a grant allows. A company with any permission can decrypt.
-type Permission uint8
-
-// Permissions.
-const (
-	PermissionRead Permission = 1 << iota
-	PermissionWrite
-	// PermissionPut allows puts alone. They prune no version, so they destroy nothing.
-	PermissionPut
-	PermissionReadWrite = PermissionRead | PermissionWrite
-	PermissionReadPut   = PermissionRead | PermissionPut
-)
-
-var permissionNames = []string{PermissionRead: "read", PermissionWrite: "write", PermissionReadWrite: "read-write", PermissionPut: "put", PermissionReadPut: "read-put"}
-
-func (p Permission) isValid() bool { return p >= PermissionRead && p <= PermissionReadPut }
-
-// String returns "read", "write", "read-write", "put" or "read-put".
-func (p Permission) String() string {
-	if !p.isValid() {
-		return fmt.Sprintf("Permission(%d)", uint8(p))
-	}
-	return permissionNames[p]
-}
-
-// MarshalText implements encoding.TextMarshaler.
-func (p Permission) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (p *Permission) UnmarshalText(text []byte) error {
-	index := slices.Index(permissionNames, string(text))
-	if index <= 0 {
-		return fmt.Errorf("%w: permission %q, expected one of %q", ErrInvalid, text, permissionNames[1:])
-	}
-	*p = Permission(index)
-	return nil
-}
-
-// Grant gives access to a namespace.
-type Grant struct {
-	// Grantee is a SPIFFE ID, or a prefix that ends with a slash, such as "spiffe://org2.example/".
-	Grantee    string     `json:"grantee"`
-	Permission Permission `json:"permission"`
-}
 
 // NamespaceInfo describes a namespace.
 type NamespaceInfo struct {
@@ -67,7 +25,7 @@ type NamespaceInfo struct {
 	IsDataKeyStale bool `json:"is_data_key_stale"`
 }
 
-// GetNamespace describes a namespace ("company/namespace") to which the session has access.
+// GetNamespace describes a namespace ("company/namespace"), or a scope inside one, to which the session has access.
 func (s *Session) GetNamespace(ctx context.Context, namespace string) (NamespaceInfo, error) {
 	record, err := s.readNamespace(ctx, namespace)
 	if err != nil {
@@ -82,62 +40,74 @@ func (s *Session) GetNamespace(ctx context.Context, namespace string) (Namespace
 		IsDataKeyStale: record.GetDataKeyStatus().GetIsStale(),
 	}
 	for index, grant := range record.GetGrants() {
-		info.Grants[index].Grantee = grant.Principal
-		if grant.CanRead {
-			info.Grants[index].Permission |= PermissionRead
-		}
-		if grant.CanWrite {
-			info.Grants[index].Permission |= PermissionWrite
-		}
-		if grant.CanPut {
-			info.Grants[index].Permission |= PermissionPut
-		}
+		info.Grants[index] = decodeGrant(grant)
 	}
 	return info, nil
 }
 
 // CreateNamespace creates a namespace of the session's company with its first grants, or returns
-// ErrConflict if it exists. Like every change to a namespace, it needs an operator of the owner.
+// ErrConflict if it exists. It needs an operator of the owner.
 func (s *Session) CreateNamespace(ctx context.Context, namespace string, grants ...Grant) (WriteResult, error) {
+	if _, err := operation.ParseNamespace(namespace); err != nil {
+		return WriteResult{}, newInvalidError(err)
+	}
 	operations, _, err := s.client.trust.buildGrantOperations(namespace, grants)
 	if err != nil {
 		return WriteResult{}, err
 	}
-	create := &wire.Operation{Kind: &wire.Operation_CreateNamespace{CreateNamespace: &wire.CreateNamespace{Namespace: namespace}}}
-	return s.writeOperations(ctx, namespace, slices.Insert(operations, 0, create)...)
+	return s.writeOperations(ctx, namespace, slices.Insert(operations, 0, buildNamespaceCreation(namespace))...)
 }
 
-// Grant adds or replaces grants atomically. A company's first grant gives its issuer every version
-// of the namespace's data key that the owner can unwrap, in further writes. After ErrOutcomeUnknown, repeat the call.
-func (s *Session) Grant(ctx context.Context, namespace string, grants ...Grant) (WriteResult, error) {
-	return s.GrantWithTimeout(ctx, namespace, 0, grants...)
+func buildNamespaceCreation(namespace string) *wire.Operation {
+	return &wire.Operation{Kind: &wire.Operation_CreateNamespace{CreateNamespace: &wire.CreateNamespace{Namespace: namespace}}}
 }
 
-// GrantWithTimeout is Grant for a namespace whose total time is unknown: batchTimeout, if not 0, bounds
-// the change, and then each batch of up to 128 versions.
-func (s *Session) GrantWithTimeout(ctx context.Context, namespace string, batchTimeout time.Duration, grants ...Grant) (WriteResult, error) {
-	if len(grants) == 0 {
-		return WriteResult{}, fmt.Errorf("%w: no grant for %s", ErrInvalid, namespace)
-	}
-	operations, companies, err := s.client.trust.buildGrantOperations(namespace, grants)
+// DeleteNamespace deletes a namespace, or a scope inside one, with all its grants, blocks and data keys. It returns
+// ErrConflict if a key there has not been purged. A company's namespace "default" cannot be deleted.
+func (s *Session) DeleteNamespace(ctx context.Context, namespace string) (WriteResult, error) {
+	scope, err := NormalizeScope(namespace)
 	if err != nil {
 		return WriteResult{}, err
 	}
-	openings := make([]accessOpening, len(operations))
-	for index, company := range companies {
-		openings[index] = accessOpening{company: company, grantees: []string{grants[index].Grantee}, isNewGrant: true}
+	name, err := operation.ParseScope(scope)
+	switch {
+	case err != nil:
+		return WriteResult{}, newInvalidError(err)
+	case scope == name.Company+"/"+operation.DefaultNamespace:
+		return WriteResult{}, fmt.Errorf("%s: %w: a company's default namespace cannot be deleted", scope, ErrInvalid)
+	case !isInnerScope(scope) && !s.isOwnerOperator(scope):
+		return WriteResult{}, fmt.Errorf("%s: %w: only an operator of %s can delete it", scope, ErrDenied, name.Company)
 	}
-	return s.writeAccessChange(ctx, namespace, batchTimeout, operations, func(*wire.Namespace) []accessOpening { return openings })
-}
-
-// RevokeGrant removes the grant to exactly grantee, or returns ErrNotFound. Later writes use a data
-// key that a company without a remaining grant never gets.
-func (s *Session) RevokeGrant(ctx context.Context, namespace, grantee string) (WriteResult, error) {
-	if err := s.client.trust.checkNamespaceAndPrincipal(namespace, grantee); err != nil {
+	// Execution checks this too, but many grants are removed in earlier writes.
+	if err := s.checkScopeEmpty(ctx, scope); err != nil {
 		return WriteResult{}, err
 	}
-	remove := &wire.RemoveGrant{Namespace: namespace, Principal: grantee}
-	return s.writeOperations(ctx, fmt.Sprintf("grant of %s to %s", namespace, grantee), &wire.Operation{Kind: &wire.Operation_RemoveGrant{RemoveGrant: remove}})
+	grants, err := s.ListGrants(ctx, GrantFilter{Scope: scope})
+	if err != nil {
+		return WriteResult{}, err
+	}
+	operations := make([]*wire.Operation, len(grants))
+	for index, grant := range grants {
+		if operations[index], err = s.client.trust.buildGrantRemoval(grant.Scope, grant.Grantee); err != nil {
+			return WriteResult{}, err
+		}
+	}
+	deletion := &wire.Operation{Kind: &wire.Operation_DeleteScope{DeleteScope: &wire.DeleteScope{Scope: scope}}}
+	return s.writeAccessBatches(ctx, slices.Concat(operations, []*wire.Operation{deletion}), 0)
+}
+
+func (s *Session) checkScopeEmpty(ctx context.Context, scope string) error {
+	prefix := operation.ConvertToKeyOrPrefix(scope)
+	if !strings.HasSuffix(prefix, "/") {
+		if _, err := s.GetMetadata(ctx, scope); !errors.Is(err, ErrNotFound) {
+			return cmp.Or(err, fmt.Errorf("%s: %w: the key exists; purge it first", scope, ErrConflict))
+		}
+		return nil
+	}
+	for key, err := range s.List(ctx, prefix, ListOptions{IsRecursive: true, IncludesDeleted: true, Limit: 1}) {
+		return cmp.Or(err, fmt.Errorf("%s: %w: it is not empty; purge %s and its other keys first", scope, ErrConflict, key))
+	}
+	return nil
 }
 
 // BlockIdentity denies a SPIFFE ID or prefix access to a namespace, whatever its grants. Later writes use
@@ -173,37 +143,11 @@ func (s *Session) UnblockIdentityWithTimeout(ctx context.Context, namespace, id 
 }
 
 func (s *Session) readNamespace(ctx context.Context, namespace string) (*wire.Namespace, error) {
-	if _, err := operation.ParseNamespace(namespace); err != nil {
+	if _, err := operation.ParseScope(namespace); err != nil {
 		return nil, newInvalidError(err)
 	}
 	answer, err := s.read(ctx, namespace, &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: namespace}}})
 	return answer.Result.GetNamespace(), err
-}
-
-// buildGrantOperations returns one SetGrant for each grant, and its grantee's company.
-func (t *Trust) buildGrantOperations(namespace string, grants []Grant) (operations []*wire.Operation, companies []string, err error) {
-	if _, err := operation.ParseNamespace(namespace); err != nil {
-		return nil, nil, newInvalidError(err)
-	}
-	if len(grants) > MaxTransactionOperations {
-		return nil, nil, fmt.Errorf("%w: %d grants, limit %d", ErrInvalid, len(grants), MaxTransactionOperations)
-	}
-	for _, grant := range grants {
-		company, err := t.findPrincipalCompany(grant.Grantee)
-		if err != nil {
-			return nil, nil, err
-		}
-		if !grant.Permission.isValid() {
-			return nil, nil, fmt.Errorf("%w: the grant to %s has %s", ErrInvalid, grant.Grantee, grant.Permission)
-		}
-		message := &wire.Grant{
-			Principal: grant.Grantee, CanRead: grant.Permission&PermissionRead != 0,
-			CanWrite: grant.Permission&PermissionWrite != 0, CanPut: grant.Permission&PermissionPut != 0,
-		}
-		operations = append(operations, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: &wire.SetGrant{Namespace: namespace, Grant: message}}})
-		companies = append(companies, company)
-	}
-	return operations, companies, nil
 }
 
 func (t *Trust) checkNamespaceAndPrincipal(namespace, principal string) error {

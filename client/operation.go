@@ -3,7 +3,6 @@ package client
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -37,6 +36,7 @@ type Operation struct {
 	expiryTime       time.Time
 	hasDefaultExpiry bool
 	importID         uint64
+	keepsVersions    bool
 }
 
 // NewPut returns an operation that stores a new version of key.
@@ -127,7 +127,7 @@ func (o *Operation) validate() error {
 		return nil
 	case o.kind != kindPut && !o.hasDefaultExpiry:
 		return errors.New("only a put can have an expiry time")
-	case !o.expiryTime.After(time.Unix(0, 0)) || o.expiryTime.After(time.Unix(0, math.MaxInt64)):
+	case !isLogTime(o.expiryTime):
 		return fmt.Errorf("expiry time %s, expected a time between the years 1970 and 2262", o.expiryTime.Format(time.RFC3339))
 	}
 	return nil

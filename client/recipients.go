@@ -3,9 +3,12 @@ package client
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -31,9 +34,8 @@ func (s *Session) writeAccessChange(ctx context.Context, namespace string, batch
 		return WriteResult{}, err
 	}
 	openings := prepareOpenings(record)
-	if !s.isOwnerOperator(namespace) {
-		owner, _ := operation.ParseNamespace(namespace)
-		return WriteResult{}, fmt.Errorf("%s: %w: only an operator of %s can grant access", namespace, ErrDenied, owner.Company)
+	if err := s.requirePermission(changeContext, namespace, PermissionAdmin, "grant access"); err != nil {
+		return WriteResult{}, err
 	}
 	if err := s.checkOpenings(changeContext, namespace, record, openings); err != nil {
 		return WriteResult{}, err
@@ -42,16 +44,63 @@ func (s *Session) writeAccessChange(ctx context.Context, namespace string, batch
 	if err != nil {
 		return result, err
 	}
-	wrapper := &versionWrapper{session: s, namespace: namespace, isGrant: true, batchTimeout: batchTimeout, isSelected: func(recipient *wire.Recipient) bool {
-		return recipient.IsIncomplete && slices.ContainsFunc(openings, func(opening accessOpening) bool { return opening.company == recipient.Company })
+	companiesByScope := map[string][]string{}
+	for _, opening := range openings {
+		companiesByScope[namespace] = append(companiesByScope[namespace], opening.company)
+	}
+	return result, s.completeRecipients(ctx, companiesByScope, batchTimeout)
+}
+
+// completeRecipients follows saved grants. It sends the grantees' companies the wraps that they lack, in each of the
+// scopes and in those inside it.
+func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[string][]string, batchTimeout time.Duration) error {
+	var mutex sync.Mutex
+	inherited := map[string][]string{}
+	err := runForScopes(ctx, slices.Collect(maps.Keys(companiesByScope)), func(ctx context.Context, scope string) error {
+		companies := slices.Compact(slices.Sorted(slices.Values(companiesByScope[scope])))
+		if slices.Equal(companies, []string{s.company}) { // The owner has every wrap.
+			return nil
+		}
+		ctx, cancel := applyOptionalTimeout(ctx, batchTimeout)
+		defer cancel()
+		return connpool.NewRetryGate().RunRequest(ctx, 0, ErrRateLimited, func() error {
+			for inner, err := range s.ListScopes(ctx, scope) {
+				if err != nil {
+					return fmt.Errorf("list the scopes: %w", err)
+				}
+				mutex.Lock()
+				inherited[inner] = append(inherited[inner], companies...)
+				mutex.Unlock()
+			}
+			return nil
+		})
+	})
+	if err == nil {
+		err = runForScopes(ctx, slices.Sorted(maps.Keys(inherited)), func(ctx context.Context, scope string) error {
+			return s.saveMissingWraps(ctx, scope, inherited[scope], batchTimeout)
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%w: the change is saved, but earlier values may be unreadable for the grantee; repeat it, or rewrap the namespace: %v", ErrOutcomeUnknown, err)
+	}
+	return nil
+}
+
+func (s *Session) saveMissingWraps(ctx context.Context, scope string, companies []string, batchTimeout time.Duration) error {
+	wrapper := &versionWrapper{session: s, namespace: scope, isGrant: true, batchTimeout: batchTimeout, isSelected: func(recipient *wire.Recipient) bool {
+		return recipient.IsIncomplete && slices.Contains(companies, recipient.Company)
 	}}
 	if err := wrapper.saveWraps(ctx); err != nil {
-		return result, fmt.Errorf("%s: %w: the change is saved, but earlier values may be unreadable for the grantee; repeat it, or rewrap the namespace: %v", namespace, ErrOutcomeUnknown, err)
+		return fmt.Errorf("%s: %w", scope, err)
 	}
 	if wrapper.skippedCount > 0 {
-		s.client.logger.Warn("the grant omits data key versions without a valid wrap", "namespace", namespace, "version_count", wrapper.skippedCount, "error", wrapper.firstSkipErr)
+		s.client.logger.Warn("the grant omits data key versions without a valid wrap", "namespace", scope, "version_count", wrapper.skippedCount, "error", wrapper.firstSkipErr)
 	}
-	return result, nil
+	return nil
+}
+
+func newNonVoterError(scope, company string) error {
+	return fmt.Errorf("%s: %w: company %s is not a voting member", scope, ErrInvalid, company)
 }
 
 // checkOpenings fails before anything has changed if a grantee's company cannot have a grant, or if wraps
@@ -61,13 +110,13 @@ func (s *Session) checkOpenings(ctx context.Context, namespace string, record *w
 	for _, opening := range openings {
 		member := members.FindMember(opening.company)
 		if opening.isNewGrant && !members.IsVoter(member) {
-			return fmt.Errorf("%s: %w: company %s is not a voting member", namespace, ErrInvalid, opening.company)
+			return newNonVoterError(namespace, opening.company)
 		}
 		isCompany := func(recipient *wire.Recipient) bool { return recipient.Company == opening.company }
 		hasNewRecipient = hasNewRecipient || members.IsVoter(member) && !slices.ContainsFunc(record.Recipients, isCompany) &&
 			operation.HasUnblockedPrincipal(members.Members[member].TrustDomain, slices.Values(opening.grantees), record.BlockedPrincipals)
 	}
-	if current := record.GetDataKeyStatus().GetVersion(); hasNewRecipient && current > 0 {
+	if current := record.GetDataKeyStatus().GetVersion(); hasNewRecipient && len(record.GetDataKeyStatus().GetCommitment()) > 0 {
 		if _, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{{Namespace: namespace, Version: current}}); !isWrapUnusable(err) {
 			return err
 		}

@@ -42,7 +42,7 @@ func (s *Session) GetVersion(ctx context.Context, key string, version uint64) (S
 	if err != nil {
 		return Secret{}, newInvalidError(err)
 	}
-	s.prefetchDataKeys(ctx, parsed.Namespace)
+	s.prefetchDataKeys(ctx, key, parsed.Namespace)
 	answer, err := s.read(ctx, key, wire.NewGetQuery(key, version))
 	value := answer.Result.GetValue()
 	secret := convertSecret(value, answer.LastChange)
@@ -106,7 +106,7 @@ func convertSecret(value *wire.KeyValue, lastChange uint64) Secret {
 
 // decryptValue overwrites value.Ciphertext.
 func (s *Session) decryptValue(ctx context.Context, key, namespace string, value *wire.KeyValue) ([]byte, error) {
-	dataKey, err := s.getDataKey(ctx, issuerapi.DataKeyName{Namespace: namespace, Version: value.GetVersion().GetDataKeyVersion()})
+	dataKey, err := s.getDataKey(ctx, getDataKeyName(key, namespace, value.GetVersion()))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}

@@ -109,7 +109,7 @@ func (s *Session) GetID() string { return s.id }
 func (s *Session) GetCompany() string { return s.company }
 
 // Prefetch moves one-time work ahead of the first request: it connects, proves the session to every
-// reachable replica, and caches the current data keys of namespaces in the Client.
+// reachable replica, and caches the current data keys of namespaces, or of scopes inside them, in the Client.
 func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 	s.replicas.OpenEverywhere(ctx, prefetchTimeout)
 	if len(namespaces) == 0 {
@@ -121,7 +121,7 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 		if err != nil {
 			return err
 		}
-		if status.GetVersion() > 0 {
+		if len(status.GetCommitment()) > 0 {
 			names = append(names, issuerapi.DataKeyName{Namespace: namespace, Version: status.Version})
 			if !status.IsStale {
 				currentNames = append(currentNames, names[len(names)-1])

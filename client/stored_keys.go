@@ -3,12 +3,14 @@ package client
 import (
 	"context"
 	"fmt"
+	"path"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -27,9 +29,33 @@ type prefetch struct {
 	done    chan struct{}
 }
 
-// prefetchDataKeys returns at once.
-func (s *Session) prefetchDataKeys(ctx context.Context, namespace string) {
-	s.startHintedFetch(ctx, namespace)
+// prefetchDataKeys precedes a request for key, and returns at once with the result of findKnownScope.
+func (s *Session) prefetchDataKeys(ctx context.Context, key, namespace string) (scope string) {
+	scope = s.client.dataKeys.findKnownScope(key, namespace)
+	s.startHintedFetch(ctx, scope)
+	if scope == namespace {
+		s.startFirstFetch(ctx, key, namespace)
+	}
+	return scope
+}
+
+// findKnownScope returns the innermost scope of key of which the cache has had a data key, or else namespace.
+func (c *dataKeyCache) findKnownScope(key, namespace string) string {
+	if !c.hasInnerScopes.Load() {
+		return namespace
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for scope := key; len(scope) > len(namespace)+1; scope, _ = path.Split(scope[:len(scope)-1]) {
+		if c.knownNamespaces[scope] {
+			return scope
+		}
+	}
+	return namespace
+}
+
+// startFirstFetch fetches the data keys of the scope of key, if that is the client's first key in namespace.
+func (s *Session) startFirstFetch(ctx context.Context, key, namespace string) {
 	if last := s.prefetchFailureTime.Load(); last != nil && time.Since(*last) < prefetchBackoff {
 		return
 	}
@@ -39,29 +65,30 @@ func (s *Session) prefetchDataKeys(ctx context.Context, namespace string) {
 	}
 	go func() {
 		defer cache.endPrefetch(namespace)
-		if s.fetchStoredKeys(ctx, namespace) != nil {
+		if s.fetchStoredKeys(ctx, key, namespace) != nil {
 			s.prefetchFailureTime.Store(new(time.Now()))
 		}
 	}()
 }
 
 // fetchStoredKeys caches only keys that match their commitments in the log, like unwrapCommittedKeys.
-func (s *Session) fetchStoredKeys(ctx context.Context, namespace string) error {
+func (s *Session) fetchStoredKeys(ctx context.Context, keyName, namespace string) error {
 	if err := s.replicas.CheckOpen(); err != nil {
 		return err
 	}
 	var keys map[uint64]envelope.DataKey
 	var issuerErr error
 	var issuerCall sync.WaitGroup
-	issuerCall.Go(func() { keys, issuerErr = s.issuer.UnwrapStoredKeys(ctx, s.replicas.GetCredential(), namespace) })
-	query := &wire.CommitmentsQuery{StoredNamespace: namespace}
+	issuerCall.Go(func() { keys, issuerErr = s.issuer.UnwrapStoredKeys(ctx, s.replicas.GetCredential(), keyName) })
+	query := &wire.CommitmentsQuery{StoredNamespace: namespace, StoredKey: keyName}
 	answer, err := s.read(ctx, namespace, &wire.Query{Kind: &wire.Query_Commitments{Commitments: query}})
 	issuerCall.Wait()
 	if err != nil {
 		return err
 	}
+	scope := operation.GetDataKeyScope(keyName, namespace, answer.Result.ScopeLength)
 	for _, stored := range answer.Result.StoredDataKeys {
-		name := issuerapi.DataKeyName{Namespace: namespace, Version: stored.GetDataKey().GetVersion()}
+		name := issuerapi.DataKeyName{Namespace: scope, Version: stored.GetDataKey().GetVersion()}
 		id, err := buildDataKeyID(answer.Result.OriginClusterId, name)
 		if err != nil {
 			return err
@@ -103,13 +130,15 @@ func (c *dataKeyCache) markNamespace(namespace string) {
 	if !c.knownNamespaces[namespace] {
 		evictIfFull(c.knownNamespaces)
 		c.knownNamespaces[namespace] = true
+		c.hasInnerScopes.CompareAndSwap(false, isInnerScope(namespace))
 	}
 }
 
 // waitForPrefetch waits for the end of the session's own prefetch, since a second call would only load a slow issuer further.
-func (c *dataKeyCache) waitForPrefetch(ctx context.Context, namespace string, session *Session) error {
+func (c *dataKeyCache) waitForPrefetch(ctx context.Context, scope string, session *Session) error {
+	name, _ := operation.ParseScope(scope)
 	c.mutex.RLock()
-	running := c.prefetches[namespace]
+	running := c.prefetches[name.Namespace]
 	c.mutex.RUnlock()
 	switch {
 	case running == nil:

@@ -194,17 +194,8 @@ func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation)
 }
 
 func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedTransaction, operations []Operation, namespaces []string, initial initialVersions) error {
-	for index, step := range operations {
-		if step.kind == kindPut && transaction.findKey(namespaces[index]) == nil {
-			transaction.keys = append(transaction.keys, writeKey{name: issuerapi.DataKeyName{Namespace: namespaces[index]}})
-		}
-	}
-	if err := s.checkWriteKeys(ctx, transaction.keys); err != nil {
-		for index, step := range slices.Backward(operations) {
-			if step.kind == kindPut && transaction.findKey(namespaces[index]).status == nil {
-				transaction.failedIndex = index
-			}
-		}
+	check := keyCheck{session: s, transaction: transaction, operations: operations, namespaces: namespaces, scopes: namespaces}
+	if err := check.run(ctx); err != nil {
 		return err
 	}
 	for index, step := range operations {
@@ -218,7 +209,7 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 			}
 			continue
 		}
-		key := transaction.findKey(namespaces[index])
+		key := transaction.findKey(check.scopes[index])
 		if key.name.Version == 0 {
 			var err error
 			if *key, err = s.prepareWriteKey(ctx, *key, initial, transaction); err != nil {
@@ -232,9 +223,14 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 		if err != nil {
 			return err
 		}
+		var scopeLength uint32
+		if check.scopes[index] != namespaces[index] {
+			scopeLength = uint32(len(check.scopes[index]))
+		}
 		transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{
 			Key: step.key, Ciphertext: ciphertext, DataKeyVersion: key.name.Version, ExpectedVersion: step.expectedVersion, ExpiresAtNs: step.getExpiryNs(),
 			IsDataKeyFresh: true, HasDefaultExpiry: step.hasDefaultExpiry, ImportId: step.importID,
+			ScopeLength: scopeLength, KeepsVersions: step.keepsVersions,
 		}}})
 	}
 	return nil
@@ -270,11 +266,19 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 
 // writeOperations commits operations that need no encryption.
 func (s *Session) writeOperations(ctx context.Context, subject string, operations ...*wire.Operation) (WriteResult, error) {
+	return s.writeDescribedOperations(ctx, func(*wire.Operation) string { return subject }, operations)
+}
+
+// writeDescribedOperations takes the subject of an error from the operation that has failed.
+func (s *Session) writeDescribedOperations(
+	ctx context.Context, describe func(*wire.Operation) string, operations []*wire.Operation,
+) (WriteResult, error) {
 	result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: operations})})
 	if err != nil {
-		err = fmt.Errorf("%s: %w", subject, err)
+		err = fmt.Errorf("%s: %w", describe(operations[0]), err)
 	} else {
-		err = convertCode(recorded.Code, subject)
+		result.FailedOperationIndex = min(int(recorded.FailedOperationIndex), len(operations)-1)
+		err = convertCode(recorded.Code, describe(operations[result.FailedOperationIndex]))
 	}
 	s.journalWithdrawals(restore.ListWithdrawals(s.company, operations), result.Sequence, err)
 	return result, err

@@ -16,7 +16,7 @@ import (
 var errUnverifiableWrap = errors.New("a wrap cannot be verified, which is normal if an earlier release wrote it, and otherwise means that its author is faulty")
 
 func (s *Session) readDataKeyStatus(ctx context.Context, namespace string) (*wire.DataKeyStatus, error) {
-	if _, err := operation.ParseNamespace(namespace); err != nil {
+	if _, err := operation.ParseScope(namespace); err != nil {
 		return nil, newInvalidError(err)
 	}
 	answer, err := s.read(ctx, namespace, buildDataKeyStatusQuery(namespace))
@@ -33,43 +33,11 @@ func buildDataKeyStatusQuery(namespace string) *wire.Query {
 	return &parts.query
 }
 
-// checkWriteKeys sets the status of each key, all in one round trip. Even a rejected write shows its ciphertext to
-// every replica, so every attempt reads (S4).
-func (s *Session) checkWriteKeys(ctx context.Context, keys []writeKey) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	return s.renewer.runAdmitted(ctx, func() error { return s.readWriteKeys(ctx, keys) })
-}
-
-func (s *Session) readWriteKeys(ctx context.Context, keys []writeKey) error {
-	queries := make([]*wire.Query, len(keys))
-	for index := range keys {
-		namespace := keys[index].name.Namespace
-		s.prefetchDataKeys(ctx, namespace)
-		queries[index] = buildDataKeyStatusQuery(namespace)
-		query := queries[index].GetDataKeyStatus()
-		query.IncludesRecipients, query.UsableVersion = true, s.client.dataKeys.getWriteVersion(namespace)
-	}
-	answers, err := s.replicas.ReadAll(ctx, queries)
-	if err != nil {
-		return convertReadError(err, keys[0].name.Namespace)
-	}
-	for index, answer := range answers {
-		if err := convertCode(answer.Result.Code, keys[index].name.Namespace); err != nil {
-			return err
-		}
-		keys[index].status = answer.Result.GetDataKeyStatus()
-		keys[index].record = answer.Result.GetNamespace()
-	}
-	return nil
-}
-
 // writeKey is the data key with which one attempt at a transaction encrypts for one namespace.
 type writeKey struct {
 	name issuerapi.DataKeyName
 	key  envelope.DataKey
-	// status and record are the result of checkWriteKeys. record is nil if the cache had the current key.
+	// status and record are the result of a keyCheck. record is nil if the cache had the current key.
 	status *wire.DataKeyStatus
 	record *wire.Namespace
 	// install is set for a fresh key, which is valid only if the transaction succeeds.
@@ -86,7 +54,7 @@ func (v initialVersions) observeStatus(namespace string, status *wire.DataKeySta
 	if !isKnown {
 		v[namespace] = status.GetVersion()
 	}
-	return isKnown && status.GetVersion() > initial
+	return isKnown && status.GetVersion() > initial && len(status.GetCommitment()) > 0
 }
 
 // prepareWriteKey returns the key that checked shows to be current, or a fresh one if that is stale or some
@@ -113,7 +81,11 @@ func (s *Session) prepareWriteKey(ctx context.Context, checked writeKey, initial
 	}
 	if record == nil {
 		var err error
-		if record, err = s.readNamespace(ctx, namespace); err != nil {
+		record, err = s.readNamespace(ctx, namespace)
+		if errors.Is(err, ErrNotFound) {
+			return writeKey{}, errStaleDataKey // The scope was deleted after the check.
+		}
+		if err != nil {
 			return writeKey{}, err
 		}
 	}
@@ -184,7 +156,7 @@ func (s *Session) canReplaceKey(namespace string, record *wire.Namespace) bool {
 }
 
 func (s *Session) isOwnerOperator(namespace string) bool {
-	name, _ := operation.ParseNamespace(namespace)
+	name, _ := operation.ParseGrantScope(namespace)
 	return s.isOperator && name.Company == s.company
 }
 

@@ -254,7 +254,7 @@ Without it, it restores the access of a grantee that lost its own. It can be rep
 func rewrapNamespaces(ctx context.Context, session *client.Session, call *invocation, recoveryKey []byte) error {
 	record := rewrapRecord{Namespaces: call.arguments}
 	if len(record.Namespaces) == 0 {
-		for namespace, err := range session.ListNamespaces(ctx, session.GetCompany()) {
+		for namespace, err := range session.ListScopes(ctx, session.GetCompany()) {
 			if err != nil {
 				return err
 			}

@@ -67,7 +67,7 @@ func completePlaceholder(command *cobra.Command, placeholder, partial string) ([
 		return nil, cobra.ShellCompDirectiveDefault
 	case "DIR", "DIRECTORY":
 		return nil, cobra.ShellCompDirectiveFilterDirs
-	case "KEY", "PREFIX":
+	case "KEY", "PREFIX", "SCOPE":
 		return completeKeys(command, nil, partial)
 	case "COMPANY", "GRANTEE":
 		return completeFromCluster(command, partial, func(_ context.Context, session *client.Session) []string {

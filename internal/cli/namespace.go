@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,15 +17,18 @@ import (
 const spiffePrefix = "spiffe://"
 
 const granteeHelp = `GRANTEE is a SPIFFE ID, or a prefix of IDs that ends in "/". COMPANY/WORKLOAD is short for that
-workload's ID, and COMPANY alone for every identity of that company.`
+workload's ID, and COMPANY alone for every identity of that company. COMPANY/heptad/group/NAME is a group.`
+
+const scopeHelp = `SCOPE is COMPANY/NAMESPACE, COMPANY/NAMESPACE/PREFIX/ with its trailing slash, one key, or for audit and
+backup COMPANY.`
 
 func newNamespaceCommand() *cobra.Command {
 	return newGroupCommand("namespace", "Create namespaces and control who can use them",
-		newCreateNamespaceCommand(), newShowNamespaceCommand(), newGrantCommand(),
+		newCreateNamespaceCommand(), newDeleteNamespaceCommand(), newShowNamespaceCommand(), newGrantCommand(),
 		newAccessCommand(applyTotalTimeout((*client.Session).RevokeGrant), "Removed the grant of", &cobra.Command{
-			Use:     "revoke COMPANY/NAMESPACE GRANTEE",
+			Use:     "revoke SCOPE GRANTEE",
 			Short:   "Remove a grant",
-			Long:    "Remove a grant. Later writes use a fresh data key. Change the values that the grantee could read.",
+			Long:    "Remove a grant. Later writes use a fresh data key. Change the values that the grantee could read.\n\n" + scopeHelp,
 			Example: "  heptad namespace revoke org1/payments org2/billing",
 		}),
 		newAccessCommand(applyTotalTimeout((*client.Session).BlockIdentity), "Blocked", &cobra.Command{
@@ -72,6 +76,33 @@ func newCreateNamespaceCommand() *cobra.Command {
 	})
 }
 
+func newDeleteNamespaceCommand() *cobra.Command {
+	return newSessionCommand(&cobra.Command{
+		Use:   "delete COMPANY/NAMESPACE",
+		Short: "Delete an empty namespace with its grants and data keys",
+		Long: "Delete a namespace, or the scope of a prefix or key inside one, with its grants, blocks and data keys.\n" +
+			"Purge its keys first.",
+		Example: "  heptad namespace delete org1/payments",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, session *client.Session, call *invocation) error {
+		result, err := session.DeleteNamespace(ctx, call.arguments[0])
+		if errors.Is(err, client.ErrConflict) {
+			return addHint(err, "`heptad kv purge` removes keys permanently.")
+		}
+		if err != nil {
+			return err
+		}
+		return call.printWrite(result, "Deleted %s", call.arguments[0])
+	})
+}
+
+// namespaceRecord is the result of `namespace show`.
+type namespaceRecord struct {
+	client.NamespaceInfo
+	// InnerGrants holds the visible grants on prefixes and keys inside the namespace.
+	InnerGrants []client.ScopedGrant `json:"inner_grants,omitempty"`
+}
+
 func newShowNamespaceCommand() *cobra.Command {
 	return newSessionCommand(&cobra.Command{
 		Use:     "show COMPANY/NAMESPACE",
@@ -79,47 +110,93 @@ func newShowNamespaceCommand() *cobra.Command {
 		Example: "  heptad namespace show org1/payments",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, session *client.Session, call *invocation) error {
-		info, err := session.GetNamespace(ctx, call.arguments[0])
+		scope, err := client.NormalizeScope(call.arguments[0])
 		if err != nil {
 			return err
 		}
-		var text strings.Builder
-		fmt.Fprintf(&text, "Namespace %s, data key version %d", call.arguments[0], info.DataKeyVersion)
-		if info.IsDataKeyStale {
-			text.WriteString(" (stale: the next write replaces it)")
+		info, err := session.GetNamespace(ctx, scope)
+		if err != nil {
+			return err
 		}
-		for _, grant := range info.Grants {
-			fmt.Fprintf(&text, "\n%-10s  %s", grant.Permission, grant.Grantee)
+		grants, err := session.ListGrants(ctx, client.GrantFilter{Scope: scope})
+		if err != nil {
+			return err
 		}
-		for _, blocked := range info.Blocked {
-			fmt.Fprintf(&text, "\n%-10s  %s", "blocked", blocked)
-		}
-		return call.printResult(info, "%s", text.String())
+		grants = slices.DeleteFunc(grants, func(grant client.ScopedGrant) bool { return grant.Scope == scope })
+		record := namespaceRecord{NamespaceInfo: info, InnerGrants: grants}
+		return call.printResult(record, "%s", formatNamespace(record))
 	})
+}
+
+func formatNamespace(record namespaceRecord) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "Namespace %s, data key version %d", record.Name, record.DataKeyVersion)
+	if record.IsDataKeyStale {
+		text.WriteString(" (stale: the next write replaces it)")
+	}
+	for _, grant := range record.Grants {
+		fmt.Fprintf(&text, "\n%-10s  %s%s", grant.Permission, grant.Grantee, formatGrantExpiry(grant))
+	}
+	for _, grant := range record.InnerGrants {
+		fmt.Fprintf(&text, "\n%-10s  %s on %s%s", grant.Permission, grant.Grantee, grant.Scope, formatGrantExpiry(grant.Grant))
+	}
+	for _, blocked := range record.Blocked {
+		fmt.Fprintf(&text, "\n%-10s  %s", "blocked", blocked)
+	}
+	return text.String()
+}
+
+func formatGrantExpiry(grant client.Grant) string {
+	if grant.ExpiryTime.IsZero() {
+		return ""
+	}
+	return " until " + grant.ExpiryTime.UTC().Format(time.RFC3339)
 }
 
 func newGrantCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "grant COMPANY/NAMESPACE GRANTEE",
-		Short: "Give identities of any company access to a namespace",
-		Long: "Give access to a namespace. With any permission, the grantee's company can decrypt its values.\n" +
-			"put only adds versions: it cannot delete, destroy, purge, prune or change a key's settings.\n\n" + granteeHelp,
-		Example: `  heptad namespace grant org1/payments org2/billing
-  heptad namespace grant org1/payments org3 --permission read-write`,
+		Use:   "grant SCOPE GRANTEE",
+		Short: "Give identities of any company access to a namespace, a prefix or a key",
+		Long: `Give access to a scope, or replace the grantee's grant there. The grantee's company can then decrypt its values,
+and no others. The first grant on a prefix or key saves each of its values as a new version, under a new data key.
+
+put only adds versions: it cannot delete, destroy, purge, prune or change a key's settings.
+admin, on a namespace, is read-write and can change its blocks and all grants but admin.
+audit and backup, on your company, allow ` + "`heptad audit` and `heptad backup create`" + `, and decrypt nothing.
+Only identities of your own company can have admin, audit or backup.
+
+` + scopeHelp + "\n\n" + granteeHelp,
+		Example: `  heptad namespace grant org1/default/billing/ org1/billing
+  heptad namespace grant org1/payments/db-password org2/billing --ttl 8h
+  heptad namespace grant org1/payments org3 --permission read-write
+  heptad namespace grant org1/payments org1/heptad/group/payments --permission admin
+  heptad namespace grant org1 org1/nightly-backup --permission backup`,
 		Args: cobra.ExactArgs(2),
 	}
 	var permission client.Permission
-	command.Flags().TextVar(&permission, "permission", client.PermissionRead, "`PERMISSION` to give: read, write, read-write, put or read-put")
+	command.Flags().TextVar(&permission, "permission", client.PermissionRead,
+		"`PERMISSION` to give: read, write, read-write, put, read-put, admin, audit, backup or audit-backup")
+	lifetime := command.Flags().Duration("ttl", 0, "remove the grant after `DURATION` (default never)")
 	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		grantee, err := expandIdentity(session, call.arguments[1])
 		if err != nil {
 			return err
 		}
-		result, err := session.GrantWithTimeout(call.command.Context(), call.arguments[0], call.timeout, client.Grant{Grantee: grantee, Permission: permission})
+		grant := client.Grant{Grantee: grantee, Permission: permission}
+		if *lifetime > 0 {
+			grant.ExpiryTime = time.Now().Add(*lifetime)
+		} else if command.Flags().Changed("ttl") {
+			return newUsageError("--ttl is %s, expected a positive duration", *lifetime)
+		}
+		result, err := session.GrantWithTimeout(call.command.Context(), call.arguments[0], call.timeout, grant)
 		if err != nil {
 			return err
 		}
-		return call.printWrite(result, "Granted %s on %s to %s", permission, call.arguments[0], grantee)
+		scope := call.arguments[0]
+		if strings.Count(scope, "/") > 1 && !strings.HasSuffix(scope, "/") {
+			scope = "the key " + scope // It shows the mistake of a prefix without its slash.
+		}
+		return call.printWrite(result, "Granted %s on %s to %s%s", permission, scope, grantee, formatGrantExpiry(grant))
 	})
 }
 

@@ -12,9 +12,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -145,15 +145,16 @@ func (e *executor) describeOperation(step *wire.Operation, entry *wire.AuditEntr
 		entry.Action, entry.Target = "install_data_key", kind.InstallDataKey.Namespace
 	case *wire.Operation_CreateNamespace:
 		entry.Action, entry.Target = "create_namespace", kind.CreateNamespace.Namespace
+	case *wire.Operation_CreateScope:
+		entry.Action, entry.Target = "create_scope", kind.CreateScope.Scope
+	case *wire.Operation_DeleteScope:
+		entry.Action, entry.Target = "delete_scope", kind.DeleteScope.Scope
 	case *wire.Operation_RepairWraps:
 		entry.Action, entry.Target = "repair_wraps", kind.RepairWraps.Namespace
 	case *wire.Operation_SetGrant:
 		grant := kind.SetGrant.Grant
 		entry.Action, entry.Target, principal = "grant", kind.SetGrant.Namespace, grant.Principal
-		entry.Detail = fmt.Sprintf("principal=%s read=%t write=%t", principal, grant.CanRead, grant.CanWrite)
-		if grant.CanPut && e.rules.Has(rules.PutPermission) {
-			entry.Detail += " put=true"
-		}
+		entry.Detail = e.describeGrant(grant)
 	case *wire.Operation_RemoveGrant:
 		entry.Action, entry.Target, principal = "remove_grant", kind.RemoveGrant.Namespace, kind.RemoveGrant.Principal
 		entry.Detail = "principal=" + principal
@@ -176,6 +177,24 @@ func (e *executor) describeOperation(step *wire.Operation, entry *wire.AuditEntr
 		entry.Action = getKindName(step)
 	}
 	return principal
+}
+
+func (e *executor) describeGrant(grant *wire.Grant) string {
+	if grant.Permissions != 0 && e.rules.Has(rules.ExtendedGrants) {
+		grant = e.normalizeGrant(grant)
+	}
+	detail := fmt.Sprintf("principal=%s read=%t write=%t", grant.Principal, grant.CanRead, grant.CanWrite)
+	if grant.CanPut && e.rules.Has(rules.PutPermission) {
+		detail += " put=true"
+	}
+	if !e.rules.Has(rules.ExtendedGrants) {
+		return detail
+	}
+	detail += restore.FormatDelegations(grant.Permissions)
+	if grant.ExpiresAtNs != 0 {
+		detail += " expires=" + time.Unix(0, grant.ExpiresAtNs).UTC().Format(time.RFC3339)
+	}
+	return detail
 }
 
 // getKindName returns the name of the field that is set in a message's oneof "kind".
@@ -238,7 +257,7 @@ func (e *executor) appendClusterEntry(entry *wire.AuditEntry) {
 }
 
 func (q *queryEvaluator) readAuditAnchor(query *wire.AuditQuery) *wire.QueryResult {
-	if q.reader.Role != pki.RoleOperator {
+	if !q.canAudit() {
 		return &wire.QueryResult{Code: wire.Code_CODE_DENIED}
 	}
 	company := q.getCompanyName(q.reader.Member)

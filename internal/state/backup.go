@@ -15,6 +15,15 @@ import (
 // MinCheckpointRequestInterval is the log time between two checkpoints that one company requests.
 const MinCheckpointRequestInterval = 2 * time.Second
 
+// isDelegatedBackup reports whether command requests a checkpoint, and the signer has the permission backup.
+func (e *executor) isDelegatedBackup(command *wire.MembershipCommand) bool {
+	if !command.GetRequestCheckpoint() || !e.rules.Has(rules.ExtendedGrants) {
+		return false
+	}
+	_, access := e.authorizeSigner(operation.ParseGrantScope, e.getCompanyScope(e.signer), permissionBackup)
+	return access.code == wire.Code_CODE_OK
+}
+
 func (e *executor) executeRequestCheckpoint(record *wire.MembershipRecord) wire.Code {
 	status := record.Members[e.signer.Member]
 	if e.head.TimeNs < status.CheckpointRequestedAtNs+int64(MinCheckpointRequestInterval) {

@@ -61,7 +61,7 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 	for _, fingerprint := range identity.Fingerprints {
 		observeRevocation(buildRevocationKey(company, revokedFingerprint, fingerprint[:]))
 	}
-	r.addCacheEntry(identity, earliest, identityBytes+len(identity.ID))
+	r.addCacheEntry(identity, earliest, identityBytes+len(identity.ID)+min(len(identity.Groups), 1)*wire.MaxCertificateBytes)
 	return earliest
 }
 

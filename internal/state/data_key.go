@@ -12,33 +12,39 @@ import (
 )
 
 func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *wire.OperationResult) wire.Code {
-	name, access := e.authorizeSigner(operation.ParseNamespace, install.Namespace, permissionPut)
+	name, access := e.authorizeSigner(e.selectScopeParser(operation.ParseScope), install.Namespace, permissionPut)
+	access.requireScope(install.Namespace)
 	if access.code != wire.Code_CODE_OK {
 		return access.code
 	}
 	if len(install.Commitment) == 0 || len(install.Commitment) > wire.MaxCommitmentBytes || !areWrapSizesValid(install.Wraps) {
 		return wire.Code_CODE_INVALID
 	}
-	status := access.namespace.DataKeyStatus
+	chain := &access.chain
+	status := chain.getDataKeyStatus()
 	version := status.Version + 1
-	if install.AccessVersion != access.namespace.AccessVersion || install.PreviousVersion != status.Version ||
-		!coversRecipients(install.Wraps, version, name.Company, e.listRecipients(access.namespace)) {
+	if install.AccessVersion != chain.sumAccessVersions() || install.PreviousVersion != status.Version ||
+		!coversRecipients(install.Wraps, version, name.Company, e.listMeteredRecipients(chain)) {
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
 	// Replicas cannot check a wrap, so a writer that finds a bad one must be able to replace another author's key.
-	if !status.IsStale && !e.isOwnerOperator(e.signer, name) && (!e.rules.Has(rules.RepairableWraps) || e.loadDataKey(name.Namespace, status.Version).Author == e.signer.ID) {
+	if !status.IsStale && !e.isOwnerOperator(e.signer, name) && (!e.rules.Has(rules.RepairableWraps) || e.loadDataKey(install.Namespace, status.Version).Author == e.signer.ID) {
 		return wire.Code_CODE_DENIED
 	}
 	for _, wrap := range install.Wraps {
-		e.saveOriginalWrap(name.Namespace, wrap)
+		e.saveOriginalWrap(install.Namespace, wrap)
 	}
-	e.saveRecord(buildNumberedKey(tableDataKey, name.Namespace, version), &wire.DataKey{Version: version, Commitment: install.Commitment, Author: e.signer.ID})
-	record := access.namespace.CloneVT()
+	e.saveRecord(buildNumberedKey(tableDataKey, install.Namespace, version), &wire.DataKey{Version: version, Commitment: install.Commitment, Author: e.signer.ID})
+	for _, outer := range chain.listOuterScopes() {
+		e.saveGrantExpiries(outer) // Otherwise a correction of log time could lower the sum below.
+	}
+	record := chain.getInnermost().record.CloneVT()
+	record.OuterStalenessSum = chain.sumOuterStaleness()
 	record.DataKeyStatus = &wire.DataKeyStatus{Version: version, Commitment: install.Commitment}
 	record.RevocationNumber = e.head.RevocationNumber
-	e.saveNamespace(name.Namespace, record)
+	e.saveNamespace(install.Namespace, record)
 	if status.Version > 0 && e.head.HasDataKeyCounts {
-		e.updateDataKeyUse(name.Namespace, status.Version, 0)
+		e.updateDataKeyUse(install.Namespace, status.Version, 0)
 	}
 	e.installedKeys = append(e.installedKeys, &wire.DataKeyHint{Namespace: install.Namespace, Version: version})
 	result.Version = version
@@ -48,10 +54,15 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 // isDataKeyUsable accepts a key that was current after the write began, although it is stale or superseded by now.
 // Whoever lost access before the write began never had that key. A rejection would hide the ciphertext
 // from no replica, and would let a grantee that keeps revoking starve every writer (S4).
-func (e *executor) isDataKeyUsable(put *wire.Put, namespace string, status *wire.DataKeyStatus) bool {
+func (e *executor) isDataKeyUsable(put *wire.Put, chain *scopeChain) bool {
+	if put.ScopeLength != chain.getScopeLength() && e.rules.Has(rules.Scopes) {
+		return false // The grantees of the innermost scope could not decrypt the value (S6).
+	}
+	status := chain.getDataKeyStatus()
 	if put.IsDataKeyFresh && e.rules.Has(rules.FreshDataKeys) {
 		isInstalled := put.DataKeyVersion != 0 && put.DataKeyVersion <= status.Version
-		return isInstalled && (put.DataKeyVersion == status.Version || e.hasDataKey(namespace, put.DataKeyVersion))
+		isCurrent := put.DataKeyVersion == status.Version && len(status.Commitment) > 0
+		return isInstalled && (isCurrent || e.hasDataKey(chain.getInnermost().name, put.DataKeyVersion))
 	}
 	return !status.IsStale && put.DataKeyVersion == status.Version
 }
@@ -166,19 +177,22 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 	if !e.rules.Has(rules.RepairableWraps) {
 		repair = &wire.RepairWraps{Namespace: repair.Namespace, Wraps: repair.Wraps}
 	}
-	name, err := operation.ParseNamespace(repair.Namespace)
+	name, err := e.selectScopeParser(operation.ParseScope)(repair.Namespace)
 	if err != nil || len(repair.Wraps)+len(repair.CompletedCompanies) == 0 || !areWrapSizesValid(repair.Wraps) {
 		return wire.Code_CODE_INVALID
 	}
 	if len(repair.Wraps) > wire.MaxPageCount || len(repair.CompletedCompanies) > wire.MaxMemberCount {
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
-	namespace := e.loadNamespace(repair.Namespace)
-	author, recipients := e.getCompanyName(e.signer.Member), e.listRecipients(namespace)
-	if !canActForCompany(e.signer.Role) || !slices.Contains(recipients, author) {
+	chain := e.loadScopeChain(name, repair.Namespace)
+	namespace := chain.getInnermost().getRecord()
+	author, recipients := e.getCompanyName(e.signer.Member), e.listMeteredRecipients(&chain)
+	isAdministrator := e.authorizeAccess(e.signer, name, repair.Namespace, permissionAdmin).code == wire.Code_CODE_OK
+	canRepair := (isAdministrator || canActForCompany(e.signer.Role)) && slices.Contains(recipients, author)
+	if !canRepair || chain.getInnermost().name != repair.Namespace {
 		return wire.Code_CODE_DENIED
 	}
-	if repair.AccessVersion != 0 && repair.AccessVersion != namespace.AccessVersion {
+	if repair.AccessVersion != 0 && repair.AccessVersion != chain.sumAccessVersions() {
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
 	for _, wrap := range repair.Wraps {
@@ -211,7 +225,7 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 		e.saveRecord(key, record)
 	}
 	record := namespace.CloneVT()
-	if e.isOwnerOperator(e.signer, name) {
+	if isAdministrator {
 		record.IncompleteRecipients = slices.DeleteFunc(record.IncompleteRecipients, func(company string) bool { return slices.Contains(repair.CompletedCompanies, company) })
 	}
 	e.saveNamespace(repair.Namespace, record) // Advances the last change of reads of the wraps.

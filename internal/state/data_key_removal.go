@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -47,7 +46,8 @@ func (e *executor) endDataKeyRetention(useKey []byte, timeNs, skippedNs int64) {
 	}
 	e.writes.deleteKey(useKey)
 	// The install of its successor restarts the retention of the current version.
-	if version < e.loadNamespace(namespace).GetDataKeyStatus().GetVersion() {
+	// A scope that was deleted, or created again since, has no current version.
+	if status := e.loadNamespace(namespace).GetDataKeyStatus(); version < status.GetVersion() || len(status.GetCommitment()) == 0 {
 		e.removeDataKey(namespace, version)
 	}
 }
@@ -73,14 +73,14 @@ func (e *executor) removeDataKey(namespace string, version uint64) {
 
 // listDataKeys observes no removal: until the next install, removals only shorten the list, so no result recurs.
 func (q *queryEvaluator) listDataKeys(query *wire.DataKeyListQuery) *wire.QueryResult {
-	name, access := q.authorizeSubject(q.getAdministrator(), operation.ParseNamespace, query.GetNamespace(), permissionAny)
+	access := q.authorizeScope(q.getAdministrator(), query.GetNamespace(), "", permissionAny)
 	result := &wire.QueryResult{Code: access.code}
-	q.observeChange(access.namespace.GetChangeSequence())
-	if query.GetAfterVersion() >= access.namespace.GetDataKeyStatus().GetVersion() {
+	q.observeScopes(&access.chain)
+	if query.GetAfterVersion() >= access.chain.getDataKeyStatus().GetVersion() {
 		return result
 	}
-	start := buildNumberedKey(tableDataKey, name.Namespace, query.AfterVersion+1)
-	q.scanRange(start, buildNumberedKey(tableDataKey, name.Namespace, math.MaxUint64), func(key, _ []byte) bool {
+	start := buildNumberedKey(tableDataKey, query.Namespace, query.AfterVersion+1)
+	q.scanRange(start, buildNumberedKey(tableDataKey, query.Namespace, math.MaxUint64), func(key, _ []byte) bool {
 		_, version := parseNumberedKey(key)
 		result.DataKeyVersions = append(result.DataKeyVersions, version)
 		return len(result.DataKeyVersions) < wire.MaxPageCount

@@ -44,9 +44,10 @@ func (e *executor) isVersionCounted(name string, number uint64) bool {
 
 // countValue records that the record of a version gains a ciphertext, with valueCount 1, or loses it, with -1.
 // number is as in isVersionCounted.
-func (e *executor) countValue(key *mutableKey, number, dataKeyVersion uint64, valueCount int64) {
+func (e *executor) countValue(key *mutableKey, number uint64, metadata *wire.VersionMetadata, valueCount int64) {
 	if e.isVersionCounted(key.name, number) {
-		e.addDataKeyUse(dataKeyUse{key.parsed.Namespace, dataKeyVersion, valueCount})
+		scope := operation.GetDataKeyScope(key.name, key.parsed.Namespace, metadata.ScopeLength)
+		e.addDataKeyUse(dataKeyUse{scope, metadata.DataKeyVersion, valueCount})
 	}
 }
 
@@ -67,10 +68,10 @@ func (e *executor) addDataKeyUse(use dataKeyUse) {
 // countPut follows a put, which moves previous, if any, from the key's record to a record of its own.
 func (e *executor) countPut(key *mutableKey, previous *wire.VersionRecord) {
 	if hasCiphertext(previous) {
-		e.countValue(key, 0, previous.Metadata.DataKeyVersion, -1)
-		e.countValue(key, previous.Metadata.Version, previous.Metadata.DataKeyVersion, 1)
+		e.countValue(key, 0, previous.Metadata, -1)
+		e.countValue(key, previous.Metadata.Version, previous.Metadata, 1)
 	}
-	e.countValue(key, 0, key.record.Current.Metadata.DataKeyVersion, 1)
+	e.countValue(key, 0, key.record.Current.Metadata, 1)
 }
 
 // countErasure precedes the removal of a version's ciphertext.
@@ -80,7 +81,7 @@ func (e *executor) countErasure(key *mutableKey, version *wire.VersionRecord) {
 		number = 0
 	}
 	if hasCiphertext(version) {
-		e.countValue(key, number, version.Metadata.DataKeyVersion, -1)
+		e.countValue(key, number, version.Metadata, -1)
 	}
 }
 
@@ -140,6 +141,7 @@ func (e *executor) countEarlierRecord(key, value []byte) {
 	}
 	if hasCiphertext(version) {
 		parsed, _ := operation.ParseKey(name) // The put validated it.
-		e.addDataKeyUse(dataKeyUse{parsed.Namespace, version.Metadata.GetDataKeyVersion(), 1})
+		scope := operation.GetDataKeyScope(name, parsed.Namespace, version.Metadata.GetScopeLength())
+		e.addDataKeyUse(dataKeyUse{scope, version.Metadata.GetDataKeyVersion(), 1})
 	}
 }

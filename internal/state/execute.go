@@ -161,6 +161,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.expectedChainLength = 3 * writeCount / len(e.members.Members) // Most entries are in two chains.
 
 	e.advanceLogTime(block.BlockHeader)
+	e.logTimeNs = record.TimeNs
 	e.upgradeRecords()
 	e.reverseExpiries()
 	e.fireTimers()
@@ -299,11 +300,17 @@ func (e *executor) saveRecord(key []byte, record wire.Encodable) { e.writes.setR
 func (e *executor) saveAccessRecord(key []byte, record wire.Encodable) {
 	e.saveRecord(key, record)
 	e.writes.workCount += accessRecordWork
+	e.invalidateAccessRecord(key)
+}
+
+// invalidateAccessRecord follows the write or the deletion of a record that the access cache holds.
+func (e *executor) invalidateAccessRecord(key []byte) {
 	e.cache = &accessCache{firstSequence: e.head.Sequence}
 	switch key[0] {
 	case tableSigningKey: // No reader's access depends on it.
 	case tableNamespace:
-		e.accessScopes = append(e.accessScopes, string(key[1:]))
+		scope, _ := operation.ParseAnyName(string(key[1:])) // The operation that created the scope validated it.
+		e.accessScopes = append(e.accessScopes, scope.Namespace)
 	default:
 		e.accessScopes = append(e.accessScopes, AllNamespaces)
 	}

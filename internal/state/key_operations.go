@@ -21,14 +21,14 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	if key == nil {
 		return access.code
 	}
-	record, status := key.record, access.namespace.DataKeyStatus
+	record := key.record
 	result.Version = getCurrentVersion(record)
 	switch {
 	case len(put.Ciphertext) == 0 || put.ExpiresAtNs < 0:
 		return wire.Code_CODE_INVALID
 	case len(put.Ciphertext) > wire.MaxCiphertextBytes:
 		return wire.Code_CODE_LIMIT_EXCEEDED
-	case !e.isDataKeyUsable(put, key.parsed.Namespace, status):
+	case !e.isDataKeyUsable(put, &access.chain):
 		return wire.Code_CODE_STALE_DATA_KEY
 	case put.ExpectedVersion == nil && record.CasRequired:
 		return wire.Code_CODE_CAS_REQUIRED
@@ -57,6 +57,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		Index:          e.requestIndex,
 		CreatedAtNs:    e.head.TimeNs,
 		DataKeyVersion: put.DataKeyVersion,
+		ScopeLength:    access.chain.getScopeLength(),
 	}
 	if len(put.Ciphertext) > maxInlineBytes {
 		e.writes.setValue(e.scratch.buildNumberedKey(tableBlob, key.name, number), put.Ciphertext)
@@ -78,7 +79,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		e.retireVersion(key, previous)
 		recordVersionGap(record, result.Version, number)
 	}
-	if code := e.pruneVersions(key, access.permissions); code != wire.Code_CODE_OK {
+	if code := e.pruneVersions(key, put, access.permissions); code != wire.Code_CODE_OK {
 		return code
 	}
 	e.saveKey(key)
@@ -112,8 +113,11 @@ func (e *executor) setImportID(version *wire.VersionRecord, importID uint64) {
 
 // pruneVersions follows a put. A writer that may only put prunes nothing, because a few puts would
 // otherwise destroy every earlier version.
-func (e *executor) pruneVersions(key *mutableKey, permissions permission) wire.Code {
+func (e *executor) pruneVersions(key *mutableKey, put *wire.Put, permissions permission) wire.Code {
 	versionCount, retainedCount := countVersions(key.record), uint64(cmp.Or(key.record.MaxVersions, wire.DefaultMaxVersions))
+	if put.KeepsVersions && e.rules.Has(rules.Scopes) {
+		retainedCount = wire.MaxVersionCount
+	}
 	switch {
 	case versionCount <= retainedCount:
 	case permissions&permissionWrite != 0:

@@ -107,7 +107,8 @@ func (r *recordReader) loadEarlierVersion(name string, number uint64) *wire.Vers
 
 // loadPurgeRecord returns nil if the namespace has no such record.
 func (r *recordReader) loadPurgeRecord(namespace string, key []byte) *wire.PurgeRecord {
-	if !r.loadNamespace(namespace).GetHasPurgeRecords() {
+	// The tombstones and the purge records of a deleted namespace remain.
+	if record := r.loadNamespace(namespace); record != nil && !record.HasPurgeRecords {
 		return nil
 	}
 	record := &wire.PurgeRecord{}

@@ -72,7 +72,7 @@ func (e *executor) executeCommand(body *wire.RequestBody) *wire.Result {
 	if command.GetInstallKeys() != nil {
 		requiredRole = pki.RoleReplicaSigning
 	}
-	if e.signer.Role != requiredRole {
+	if e.signer.Role != requiredRole && !e.isDelegatedBackup(&command) {
 		return &wire.Result{Code: wire.Code_CODE_DENIED}
 	}
 	// An installation of keys is exempt, so that no operator can keep a replica from rotating.

@@ -28,12 +28,12 @@ type memoizedNamespace struct {
 func (r *recordReader) loadNamespaceAccess(name string) *namespaceAccess {
 	memo := r.namespaces
 	if memo == nil {
-		return r.loadCachedNamespace(name)
+		return r.removeExpiredGrants(r.loadCachedNamespace(name))
 	}
 	entry, isCounted := memo.entries[name]
 	switch {
 	case entry.access == nil:
-		entry.access = r.loadCachedNamespace(name)
+		entry.access = r.removeExpiredGrants(r.loadCachedNamespace(name))
 	case entry.cache != r.cache:
 		entry.access = r.applyInvalidations(*entry.access)
 	default:

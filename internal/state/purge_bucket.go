@@ -30,11 +30,18 @@ func (e *executor) reservePurgeBucket(key operation.Key) []byte {
 	if !e.rules.Has(rules.BoundedRevocations) || e.getBytes(bucketKey) != nil {
 		return bucketKey
 	}
-	usage, byteCount := e.openAccount(key.Company).record, int64(computeRecordBytes(string(bucketKey)))
-	if usage.PurgeByteCount+byteCount > max(int64(getMaxBytes(usage.Quota)), minPurgeQuota) {
+	if !e.reservePurgeBytes(key.Company, computeRecordBytes(string(bucketKey))) {
 		return buildOverflowBucketKey(key.Namespace)
 	}
-	usage.PurgeByteCount += byteCount
-	usage.ChangeSequence = e.head.Sequence
 	return bucketKey
+}
+
+func (e *executor) reservePurgeBytes(company string, byteCount int) (isReserved bool) {
+	usage := e.openAccount(company).record
+	if usage.PurgeByteCount+int64(byteCount) > max(int64(getMaxBytes(usage.Quota)), minPurgeQuota) {
+		return false
+	}
+	usage.PurgeByteCount += int64(byteCount)
+	usage.ChangeSequence = e.head.Sequence
+	return true
 }

@@ -150,10 +150,10 @@ func (e *executor) addSignerUsage(company string, byteCount int64) {
 	}
 }
 
-// addNamespaceUsage precedes the write of a namespace's record.
-func (e *executor) addNamespaceUsage(name string, record *wire.NamespaceRecord) {
+// addNamespaceUsage precedes the write of a scope's record. previous is nil for a new scope.
+func (e *executor) addNamespaceUsage(name string, previous, record *wire.NamespaceRecord) {
 	byteCount, keyCount := computePrincipalBytes(record), 0
-	if previous := (&wire.NamespaceRecord{}); e.loadRecord(buildKey(tableNamespace, name), previous) {
+	if previous != nil {
 		byteCount -= computePrincipalBytes(previous)
 	} else {
 		byteCount, keyCount = byteCount+computeRecordBytes(name), 1

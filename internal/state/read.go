@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -90,6 +89,7 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 	if isCacheable {
 		if digest, isCached := evaluator.findCachedDigest(state.latest.digests, get.Key); isCached && state.err == nil {
 			answer.ResultDigest, answer.LastChange, answer.NamespaceWork = digest, evaluator.lastChange, evaluator.getNamespaceWork()
+			answer.NextExpiryNs = evaluator.nextExpiryNs
 			return answer, nil
 		}
 	}
@@ -144,6 +144,17 @@ type queryEvaluator struct {
 
 func (q *queryEvaluator) observeChange(sequence uint64) { q.lastChange = max(q.lastChange, sequence) }
 
+// observeExpiry notes that the answer can change at expiryNs, unless that is 0.
+func (q *queryEvaluator) observeExpiry(expiryNs int64) {
+	q.nextExpiryNs = selectEarlierExpiry(q.nextExpiryNs, expiryNs)
+}
+
+// observeScopes notes that the answer depends on the whole records of chain.
+func (q *queryEvaluator) observeScopes(chain *scopeChain) {
+	q.observeChange(chain.getChangeSequence())
+	q.observeExpiry(chain.getNextExpiry())
+}
+
 func (q *queryEvaluator) getHeadRecord() *wire.HeadRecord {
 	if q.headRecord == nil {
 		q.headRecord = q.loadHead()
@@ -158,10 +169,26 @@ func (q *queryEvaluator) authorizeReader(parse nameParser, name string, required
 func (q *queryEvaluator) authorizeSubject(subject *membership.Identity, parse nameParser, name string, required permission) (operation.Key, accessDecision) {
 	parsed, access := q.authorizeName(subject, parse, name, required)
 	q.observeChange(access.lastChange)
-	if access.code == wire.Code_CODE_OK && q.later != nil && q.later.authorizeAccess(subject, parsed, required).code != wire.Code_CODE_OK {
+	if access.hasExpiringGrants {
+		q.observeExpiry(access.expiryNs)
+		q.observeChange(q.getHeadRecord().RewindSequence)
+	}
+	if access.code == wire.Code_CODE_OK && q.later != nil && q.later.authorizeAccess(subject, parsed, name, required).code != wire.Code_CODE_OK {
 		q.setError(errAccessEnded)
 	}
 	return parsed, access
+}
+
+// authorizeScope decides on the data keys of scope, or of the innermost scope of key if that is not empty.
+func (q *queryEvaluator) authorizeScope(subject *membership.Identity, scope, key string, required permission) accessDecision {
+	if key != "" {
+		_, access := q.authorizeSubject(subject, operation.ParseKey, key, required)
+		return access
+	}
+	_, access := q.authorizeSubject(subject, operation.ParseScope, scope, required)
+	access.requireScope(scope)
+	q.observeChange(access.lastChange)
+	return access
 }
 
 func (q *queryEvaluator) isRevoked(identity *membership.Identity) bool {
@@ -220,6 +247,10 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return q.readWrappingKeys(kind.WrappingKeys)
 	case *wire.Query_Quota:
 		return q.readQuota()
+	case *wire.Query_GrantList:
+		return q.listGrants(kind.GrantList)
+	case *wire.Query_Permissions:
+		return q.readPermissions(kind.Permissions)
 	case *wire.Query_HoldList:
 		return q.listHolds(kind.HoldList)
 	case *wire.Query_WorkloadList:
@@ -236,7 +267,7 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 func (q *queryEvaluator) applyExpiry(version *wire.VersionRecord) {
 	if hasPendingExpiry(version) {
 		if expiryNs := version.Metadata.DeletionTimeNs; !applyExpiry(version, q.getHeadRecord().TimeNs) {
-			q.nextExpiryNs = min(cmp.Or(q.nextExpiryNs, expiryNs), expiryNs)
+			q.observeExpiry(expiryNs)
 		}
 		q.observeChange(q.getHeadRecord().RewindSequence)
 	}
@@ -285,6 +316,8 @@ func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
 	switch {
 	case !hasValue(version):
 		value.Code = wire.Code_CODE_NOT_FOUND
+	case version != record.Current && !q.canObtainDataKey(query.Key, version):
+		value.Code = wire.Code_CODE_DENIED
 	case version.HasBlob:
 		key := q.scratch.buildNumberedKey(tableBlob, query.Key, version.Metadata.Version)
 		if value.Ciphertext = q.getScratchBytes(key); value.Ciphertext == nil {
@@ -293,6 +326,16 @@ func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
 	default:
 		value.Ciphertext = version.Ciphertext
 	}
+}
+
+// canObtainDataKey is false if an earlier version of key is under the data key of a scope outside the reader's grants
+// (S6). Its host may have that key from another session.
+func (q *queryEvaluator) canObtainDataKey(key string, version *wire.VersionRecord) bool {
+	_, access := q.authorizeReader(operation.ParseKey, key, permissionRead)
+	if version.Metadata.ScopeLength < access.chain.getScopeLength() {
+		q.observeScopes(&access.chain)
+	}
+	return version.Metadata.ScopeLength >= access.minScopeLength
 }
 
 func (q *queryEvaluator) readValues(query *wire.MultiGetQuery) *wire.QueryResult {

@@ -3,21 +3,22 @@ package state
 import (
 	"crypto/sha256"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func (q *queryEvaluator) readDataKeyStatus(query *wire.DataKeyStatusQuery) *wire.QueryResult {
-	name, access := q.authorizeReader(operation.ParseNamespace, query.GetNamespace(), permissionAny)
-	q.observeChange(access.namespace.GetChangeSequence())
-	status := access.namespace.GetDataKeyStatus()
+	access := q.authorizeScope(q.reader, query.GetNamespace(), query.GetKey(), permissionAny)
+	q.observeScopes(&access.chain)
+	status := access.chain.getDataKeyStatus()
 	q.result.Code, q.result.DataKeyStatus = access.code, status
+	q.result.ScopeLength, q.result.HasScopes = access.chain.getScopeLength(), hasScopes(access.chain.scopes[0].getRecord())
 	isUsable := !status.GetIsStale() && status.GetVersion() == query.GetUsableVersion()
 	if query.GetIncludesRecipients() && access.code == wire.Code_CODE_OK && !isUsable {
-		q.result.Namespace = q.buildKeyRecord(name, access.namespace)
+		q.result.Namespace = q.buildKeyRecord(&access.chain)
 	}
 	q.result.RewindSequence = q.getHeadRecord().RewindSequence
 	q.observeChange(q.result.RewindSequence)
@@ -25,14 +26,15 @@ func (q *queryEvaluator) readDataKeyStatus(query *wire.DataKeyStatusQuery) *wire
 }
 
 func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryResult {
-	name, access := q.authorizeReader(operation.ParseNamespace, query.GetNamespace(), permissionAny)
+	access := q.authorizeScope(q.reader, query.GetNamespace(), "", permissionAny)
 	if access.code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: access.code}
 	}
-	record := access.namespace
-	q.observeChange(record.ChangeSequence)
-	namespace := q.buildKeyRecord(name, record)
-	namespace.Grants, namespace.BlockedPrincipals = listUnheldGrants(record), listDeniedPrincipals(record)
+	chain := &access.chain
+	q.observeScopes(chain)
+	namespace := q.buildKeyRecord(chain)
+	namespace.Grants = listUnheldGrants(chain.getInnermost().record)
+	namespace.BlockedPrincipals = listDeniedPrincipals(chain.scopes[0].record)
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Namespace: namespace}
 	if result.SizeVT() > wire.MaxQueryResultBytes {
 		return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
@@ -41,22 +43,26 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 }
 
 // buildKeyRecord returns what a writer needs to verify the current data key, or to install the next one.
-func (q *queryEvaluator) buildKeyRecord(name operation.Key, record *wire.NamespaceRecord) *wire.Namespace {
-	namespace := &wire.Namespace{AccessVersion: record.AccessVersion, DataKeyStatus: record.DataKeyStatus}
-	for _, company := range q.listRecipients(record) {
+func (q *queryEvaluator) buildKeyRecord(chain *scopeChain) *wire.Namespace {
+	scope, record := chain.getInnermost(), chain.getInnermost().record
+	namespace := &wire.Namespace{AccessVersion: chain.sumAccessVersions(), DataKeyStatus: chain.getDataKeyStatus()}
+	for _, company := range q.listScopeRecipients(chain) {
 		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(company, false))
 	}
-	if q.canReceiveWraps(name.Company) {
-		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(name.Company, true))
+	if q.canReceiveWraps(scope.owner) {
+		namespace.Recipients = append(namespace.Recipients, q.buildRecipient(scope.owner, true))
 	}
 	namespace.OriginClusterId = q.getOriginID()
-	if version := record.DataKeyStatus.Version; version > 0 {
-		namespace.DataKeyAuthor = q.loadDataKey(name.Namespace, version).Author
+	if version := record.DataKeyStatus.Version; len(record.DataKeyStatus.Commitment) > 0 {
+		namespace.DataKeyAuthor = q.loadDataKey(scope.name, version).Author
 		for _, recipient := range namespace.Recipients {
-			if wraps := (&wire.WrapsRecord{}); q.loadRecord(buildWrapsKey(name.Namespace, version, recipient.Company, recipient.IsRecovery), wraps) {
+			if wraps := (&wire.WrapsRecord{}); q.loadRecord(buildWrapsKey(scope.name, version, recipient.Company, recipient.IsRecovery), wraps) {
 				recipient.CurrentWrap = wraps.Wraps[0].Ciphertext
 			}
 			recipient.IsIncomplete = slices.Contains(record.IncompleteRecipients, recipient.Company)
+			if chain.length > 1 {
+				recipient.IsIncomplete = q.mayLackWraps(scope, recipient.Company)
+			}
 		}
 	}
 	return namespace
@@ -77,7 +83,7 @@ func (r *recordReader) loadDataKey(namespace string, version uint64) *wire.DataK
 // its install. A commitment never changes.
 func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.QueryResult {
 	if query.GetStoredNamespace() != "" {
-		return q.readStoredCommitments(query.StoredNamespace)
+		return q.readStoredCommitments(query)
 	}
 	keyCount := len(query.GetNamespaces())
 	if keyCount == 0 || keyCount > wire.MaxPageCount || keyCount != len(query.Versions) {
@@ -85,14 +91,14 @@ func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.Que
 	}
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Commitments: make([][]byte, keyCount), OriginClusterId: q.getOriginID()}
 	for index, version := range query.Versions {
-		name, access := q.authorizeReader(operation.ParseNamespace, query.Namespaces[index], permissionAny)
+		access := q.authorizeScope(q.reader, query.Namespaces[index], "", permissionAny)
 		if q.hasTooManyNamespaces() {
 			return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 		}
-		if version != 0 && version <= access.namespace.GetDataKeyStatus().GetVersion() {
+		if version != 0 && version <= access.chain.getDataKeyStatus().GetVersion() {
 			dataKey := &wire.DataKey{}
-			if !q.loadRecord(buildNumberedKey(tableDataKey, name.Namespace, version), dataKey) {
-				q.observeChange(access.namespace.ChangeSequence)
+			if !q.loadRecord(buildNumberedKey(tableDataKey, query.Namespaces[index], version), dataKey) {
+				q.observeScopes(&access.chain)
 			}
 			result.Commitments[index] = dataKey.Commitment
 		}
@@ -130,10 +136,13 @@ func (q *queryEvaluator) readAdmission(query *wire.AdmissionQuery) *wire.QueryRe
 func (q *queryEvaluator) admitSubject(subject *wire.Subject, isOwnID bool) (*membership.Identity, wire.Code) {
 	identity, _ := q.parseSubjectID(subject.GetId())
 	fingerprints, areFingerprintsValid := membership.ParseFingerprints(subject.GetFingerprints())
-	if identity == nil || !areFingerprintsValid {
+	if identity == nil || !areFingerprintsValid || subject.SizeVT() > 2*wire.MaxCertificateBytes {
 		return nil, wire.Code_CODE_INVALID
 	}
 	identity.RootSigned = subject.GetRootSigned().CloneVT() // A cache retains identity, and subject aliases a frame.
+	for _, group := range subject.GetGroups() {
+		identity.Groups = append(identity.Groups, strings.Clone(group))
+	}
 	if !canActForCompany(q.reader.Role) && !isOwnID || identity.Member != q.reader.Member {
 		return nil, wire.Code_CODE_DENIED
 	}
@@ -170,37 +179,37 @@ func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 		}
 		required = permissionAny
 	}
-	name, access := q.authorizeSubject(subject, operation.ParseNamespace, query.GetNamespace(), required)
+	access := q.authorizeScope(subject, query.GetNamespace(), query.GetKey(), required)
 	if access.code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: access.code}
 	}
-	q.observeChange(access.namespace.ChangeSequence)
+	q.observeScopes(&access.chain)
 	if query.SelectsStoredVersions {
-		return q.readStoredWraps(name.Namespace, access.namespace.DataKeyStatus.GetVersion(), query.IsRecovery)
+		return q.readStoredWraps(&access.chain, query.IsRecovery)
 	}
-	version := query.DataKeyVersion
+	scope, version := access.chain.getInnermost(), query.DataKeyVersion
 	if version == 0 {
-		version = access.namespace.DataKeyStatus.Version
+		version = scope.record.DataKeyStatus.Version
 	}
 	var record wire.WrapsRecord
-	if !q.loadRecord(buildWrapsKey(name.Namespace, version, q.getCompanyName(q.reader.Member), query.IsRecovery), &record) {
+	if !q.loadRecord(buildWrapsKey(scope.name, version, q.getCompanyName(q.reader.Member), query.IsRecovery), &record) {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
 	}
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, Wraps: &wire.WrappedDataKey{DataKey: q.loadDataKey(name.Namespace, version), Wraps: record.Wraps}}
+	return &wire.QueryResult{Code: wire.Code_CODE_OK, Wraps: &wire.WrappedDataKey{DataKey: q.loadDataKey(scope.name, version), Wraps: record.Wraps}}
 }
 
 func (q *queryEvaluator) readWrapDigests(query *wire.WrapDigestsQuery) *wire.QueryResult {
 	if count := len(query.GetVersions()); count == 0 || count > wire.MaxPageCount || q.members.FindMember(query.Company) < 0 {
 		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
 	}
-	name, access := q.authorizeReader(operation.ParseNamespace, query.Namespace, permissionOwner)
+	access := q.authorizeScope(q.reader, query.Namespace, "", permissionAdmin)
 	if access.code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: access.code}
 	}
-	q.observeChange(access.namespace.ChangeSequence)
+	q.observeScopes(&access.chain)
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, WrapDigests: make([][]byte, len(query.Versions))}
 	for index, version := range query.Versions {
-		if record := (&wire.WrapsRecord{}); q.loadRecord(buildWrapsKey(name.Namespace, version, query.Company, false), record) {
+		if record := (&wire.WrapsRecord{}); q.loadRecord(buildWrapsKey(query.Namespace, version, query.Company, false), record) {
 			digest := sha256.Sum256(record.Wraps[0].Ciphertext)
 			result.WrapDigests[index] = digest[:]
 		}

@@ -122,15 +122,20 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 	if q.members.FindMember(query.GetCompany()) < 0 {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
 	}
-	prefix := query.Company + "/"
-	start, isValid := buildListStart(tableNamespace, prefix, query.After)
-	if !isValid {
+	prefix := cmp.Or(query.Prefix, query.Company+"/")
+	_, isValid := buildListStart(tableNamespace, prefix, query.After)
+	if parsed, err := operation.ParseAnyName(prefix); !isValid || err != nil || parsed.Company != query.Company {
 		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
 	}
+	q.observeChange(q.loadCompany(query.Company).GetScopeDeletionSequence())
+	parse := operation.ParseNamespace
+	if query.IncludesScopes {
+		parse = operation.ParseScope
+	}
 	page, budget := &wire.ListPage{}, scanBudget{}
-	q.scanRange(start, buildPrefixEnd(buildKey(tableNamespace, prefix)), func(key, value []byte) bool {
+	q.scanScope(tableNamespace, prefix, query.After, func(key, value []byte) bool {
 		name := string(key[1:])
-		if _, access := q.authorizeSubject(q.getAdministrator(), operation.ParseNamespace, name, permissionAny); access.code == wire.Code_CODE_OK {
+		if _, access := q.authorizeSubject(q.getAdministrator(), parse, name, permissionAny); access.code == wire.Code_CODE_OK {
 			page.Names = append(page.Names, name)
 		}
 		// Where the budget ends depends on the size of every record so far.

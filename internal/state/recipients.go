@@ -9,13 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// listRecipients returns the companies to whose issuers a namespace's data keys are wrapped now (S3).
-func (r *recordReader) listRecipients(record *wire.NamespaceRecord) []string {
-	return slices.DeleteFunc(slices.Clone(record.GetRecipientCompanies()), func(company string) bool {
-		return !r.canReceiveWraps(company)
-	})
-}
-
 // canReceiveWraps is false for a company that gets no wrap, not even as the owner or for its recovery key. Whatever
 // changes the result also calls invalidateDataKeys.
 func (r *recordReader) canReceiveWraps(company string) bool {
@@ -44,6 +37,11 @@ func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, 
 	} else {
 		e.writes.workCount += int64((len(record.Grants) + len(blocked)) / comparedPrincipalsPerWork)
 	}
+	return e.hasUnblockedGrant(record, blocked, member)
+}
+
+// hasUnblockedGrant reports whether member votes, and has a grant in record that no entry of blocked covers.
+func (r *recordReader) hasUnblockedGrant(record *wire.NamespaceRecord, blocked []string, member int) bool {
 	grantees := func(yield func(string) bool) {
 		for _, grant := range record.Grants {
 			isHeld := record.AreAllGrantsHeld || (grant.HeldPermissions != 0 && getUnheldPermissions(record, grant) == 0)
@@ -52,7 +50,7 @@ func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, 
 			}
 		}
 	}
-	return e.members.IsVoter(member) && operation.HasUnblockedPrincipal(e.members.Members[member].TrustDomain, grantees, blocked)
+	return r.members.IsVoter(member) && operation.HasUnblockedPrincipal(r.members.Members[member].TrustDomain, grantees, blocked)
 }
 
 // updateRecipient follows every change of a grant or block in the member's trust domain. A company that
@@ -68,6 +66,7 @@ func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, me
 		return wire.Code_CODE_OK
 	default:
 		record.RecipientCompanies = slices.Insert(record.RecipientCompanies, index, company)
+		addStalenessCount(record, 1) // The company has no wrap of an inner scope's key.
 		if len(wraps) == 0 && record.DataKeyStatus.Version > 0 && e.rules.Has(rules.RepairableWraps) {
 			record.DataKeyStatus.IsStale = true // The company has no wrap of the current key.
 			record.IncompleteRecipients = slices.Compact(slices.Sorted(slices.Values(append(record.IncompleteRecipients, company))))

@@ -27,9 +27,11 @@ type recordReader struct {
 	// namespaces belongs to one block or one query, and may be nil.
 	namespaces *namespaceMemo
 	// rules is the revision of the executing block, or rules.Current for a query.
-	rules   rules.Revision
-	scratch *scratch
-	err     error
+	rules rules.Revision
+	// logTimeNs is 0 until getLogTime has loaded it, unless the reader's owner knows it.
+	logTimeNs int64
+	scratch   *scratch
+	err       error
 }
 
 func (r *recordReader) setError(err error) {

@@ -83,7 +83,7 @@ func (e *executor) applyHolds(name string, record *wire.NamespaceRecord) {
 	e.scanHolds(audit.GetOwner(name), name, wire.TrustKind_TRUST_KIND_GRANT_LIMIT, func(hold *wire.Hold) bool {
 		index, isFound := findGrant(record, hold.Change.GetPrincipal())
 		if isFound && record.Grants[index].Sequence < hold.Sequence {
-			record.Grants[index].HeldPermissions |= uint32(permissionAny) &^ hold.Change.GetPermissions()
+			record.Grants[index].HeldPermissions |= uint32(permissionAll) &^ hold.Change.GetPermissions()
 		}
 		return true
 	})
@@ -103,7 +103,7 @@ func listUnheldGrants(record *wire.NamespaceRecord) (grants []*wire.Grant) {
 		if permissions := getUnheldPermissions(record, grant); permissions == getPermissions(grant.Grant) {
 			grants = append(grants, grant.Grant)
 		} else if permissions != 0 {
-			grants = append(grants, buildGrant(grant.Grant.GetPrincipal(), permissions))
+			grants = append(grants, copyGrant(grant.Grant, permissions))
 		}
 	}
 	return grants

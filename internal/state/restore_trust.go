@@ -222,16 +222,18 @@ func limitGrant(record *wire.NamespaceRecord, principal string, kept permission)
 		return
 	}
 	remaining := getPermissions(record.Grants[index].Grant) & kept
-	record.Grants[index].Grant = buildGrant(principal, remaining)
+	record.Grants[index].Grant = copyGrant(record.Grants[index].Grant, remaining)
 	if remaining == 0 {
 		record.Grants = slices.Delete(record.Grants, index, index+1)
 	}
 }
 
-func buildGrant(principal string, permissions permission) *wire.Grant {
+// copyGrant returns the stored form of grant with other permissions.
+func copyGrant(grant *wire.Grant, permissions permission) *wire.Grant {
 	return &wire.Grant{
-		Principal: principal, CanRead: permissions&permissionRead != 0, CanWrite: permissions&permissionWrite != 0,
-		CanPut: permissions&^permissionRead == permissionPut,
+		Principal: grant.GetPrincipal(), ExpiresAtNs: grant.GetExpiresAtNs(),
+		CanRead: permissions&permissionRead != 0, CanWrite: permissions&permissionWrite != 0,
+		CanPut: permissions&(permissionWrite|permissionPut) == permissionPut, Permissions: uint32(permissions &^ permissionAny),
 	}
 }
 

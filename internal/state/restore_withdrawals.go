@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -161,7 +162,10 @@ func (r *recordReader) listRevocations(sequence uint64, latest *membership.Membe
 func listAccessWithdrawals(source, known *recordReader) (changes []*wire.TrustChange) {
 	scanRecords(source, tableNamespace, func(name string, before *wire.NamespaceRecord) {
 		after := &wire.NamespaceRecord{}
-		known.loadRecord(buildKey(tableNamespace, name), after)
+		if !known.loadRecord(buildKey(tableNamespace, name), after) {
+			parsed, _ := operation.ParseAnyName(name)
+			after.WithdrawalSequence = known.loadDeletion(parsed.Namespace).Sequence
+		}
 		addChange := func(kind wire.TrustKind, principal string, kept permission) {
 			changes = append(changes, &wire.TrustChange{
 				Kind: kind, Company: audit.GetOwner(name), Namespace: name, Principal: principal, Permissions: uint32(kept),
@@ -169,6 +173,10 @@ func listAccessWithdrawals(source, known *recordReader) (changes []*wire.TrustCh
 		}
 		for _, grant := range before.Grants {
 			kept := findPermissions(after, grant.Grant.GetPrincipal())
+			if index, isFound := findGrant(after, grant.Grant.GetPrincipal()); isFound && isShortened(grant, after.Grants[index]) {
+				addChange(wire.TrustKind_TRUST_KIND_GRANT_LIMIT, grant.Grant.GetPrincipal(), 0) // A limit has no time.
+				continue
+			}
 			if after.WithdrawalSequence > grant.Sequence && getPermissions(grant.Grant)&^kept != 0 {
 				addChange(wire.TrustKind_TRUST_KIND_GRANT_LIMIT, grant.Grant.GetPrincipal(), kept)
 			}
@@ -181,6 +189,13 @@ func listAccessWithdrawals(source, known *recordReader) (changes []*wire.TrustCh
 		}
 	})
 	return changes
+}
+
+// isShortened reports whether replacement is a later grant than original, and expires earlier.
+func isShortened(original, replacement *wire.GrantRecord) bool {
+	originalNs := original.Grant.GetExpiresAtNs()
+	return replacement.Sequence > original.Sequence &&
+		selectEarlierExpiry(originalNs, replacement.Grant.GetExpiresAtNs()) != originalNs
 }
 
 func (r *recordReader) listSuspensions() (changes []*wire.TrustChange) {

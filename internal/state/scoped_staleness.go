@@ -62,18 +62,19 @@ func (e *executor) saveScopedRevocation(subject *membership.Identity, key []byte
 }
 
 // markMemoizedDataKeysStale applies a revocation under principals to the namespaces that this block does not load again.
+// The first of principals covers the whole trust domain.
 func (e *executor) markMemoizedDataKeysStale(principals []string) {
 	entries := e.namespaces.entries
 	if e.memoBeforeRevocation == nil {
 		e.memoBeforeRevocation = maps.Collect(maps.All(entries))
 	}
 	for name, entry := range entries {
-		if entry.access == nil || entry.access.header.DataKeyStatus.IsStale {
+		if entry.access == nil {
 			continue
 		}
-		if slices.ContainsFunc(principals, entry.access.isGrantee) {
+		if slices.ContainsFunc(principals, entry.access.isGrantee) || entry.access.hasGroupGrant(principals[0]) {
 			access := *entry.access
-			access.header = access.header.CloneVT()
+			access.header, access.revocationNumber = access.header.CloneVT(), e.head.RevocationNumber
 			access.header.DataKeyStatus.IsStale = true
 			entries[name] = memoizedNamespace{access: &access}
 		}
@@ -85,28 +86,45 @@ func (a *namespaceAccess) isGrantee(principal string) bool {
 	return a.principals[principal].permissions != 0
 }
 
+// buildGroupPrefix returns what the IDs of a trust domain's groups start with. domainPrefix ends with a slash.
+func buildGroupPrefix(domainPrefix string) string { return domainPrefix + pki.GroupPath[1:] }
+
+// hasGroupGrant reports whether a group under domainPrefix has a grant.
+func (a *namespaceAccess) hasGroupGrant(domainPrefix string) bool {
+	prefix := buildGroupPrefix(domainPrefix)
+	index, _ := findGrant(a.record, prefix)
+	return index < len(a.record.Grants) && strings.HasPrefix(a.record.Grants[index].Grant.GetPrincipal(), prefix)
+}
+
 // applyScopedRevocations marks the data key in the private header of access stale if a grantee has been revoked since
-// its install.
+// its install. The state does not know the members of a group, so any workload of its company counts as one.
 func (r *recordReader) applyScopedRevocations(access *namespaceAccess) {
-	header := access.header
-	if header.DataKeyStatus.IsStale {
+	header, afterNumber := access.header, access.header.RevocationNumber
+	if hasScopes(header) {
+		afterNumber = 0 // An inner scope's data key can have any age.
+	} else if header.DataKeyStatus.IsStale {
 		return
 	}
 	for _, company := range header.RecipientCompanies {
-		if r.loadCompany(company).GetRevocationNumber() <= header.RevocationNumber {
+		if r.loadCompany(company).GetRevocationNumber() <= afterNumber {
 			continue
 		}
 		domainPrefix := spiffeScheme + r.members.Members[r.members.FindMember(company)].TrustDomain + "/"
+		groupPrefix := buildGroupPrefix(domainPrefix)
 		for _, grant := range access.record.Grants {
 			principal, kind := grant.Grant.GetPrincipal(), byte(revokedID)
 			if !strings.HasPrefix(principal, domainPrefix) || !access.isGrantee(principal) {
 				continue
+			}
+			if strings.HasPrefix(principal, groupPrefix) {
+				principal = domainPrefix
 			}
 			if strings.HasSuffix(principal, "/") {
 				kind = revokedUnderPrefix
 			}
 			var revocation wire.RevocationRecord
 			r.loadRecord(buildRevocationKey(company, kind, principal), &revocation)
+			access.revocationNumber = max(access.revocationNumber, revocation.Number)
 			if revocation.Number > header.RevocationNumber {
 				header.DataKeyStatus.IsStale = true
 				header.ChangeSequence = max(header.ChangeSequence, revocation.Sequence)

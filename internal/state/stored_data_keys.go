@@ -2,15 +2,16 @@ package state
 
 import (
 	"math"
+	"slices"
 
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // loadStoredDataKeys returns the oldest stored versions of a namespace's data key and its current one.
 // It observes no removal, for the reason given at listDataKeys.
-func (q *queryEvaluator) loadStoredDataKeys(namespace string, currentVersion uint64) (keys []*wire.WrappedDataKey) {
-	if currentVersion == 0 {
+func (q *queryEvaluator) loadStoredDataKeys(scope *namespaceAccess) (keys []*wire.WrappedDataKey) {
+	namespace, currentVersion := scope.name, scope.record.DataKeyStatus.Version
+	if len(scope.record.DataKeyStatus.Commitment) == 0 {
 		return nil
 	}
 	var versions []uint64
@@ -29,24 +30,36 @@ func (q *queryEvaluator) loadStoredDataKeys(namespace string, currentVersion uin
 }
 
 // readStoredWraps requires that the caller has authorized the subject. A version without a wrap has none in the result.
-func (q *queryEvaluator) readStoredWraps(namespace string, currentVersion uint64, isRecovery bool) *wire.QueryResult {
-	keys := q.loadStoredDataKeys(namespace, currentVersion)
+func (q *queryEvaluator) readStoredWraps(chain *scopeChain, isRecovery bool) *wire.QueryResult {
+	namespace, keys := chain.getInnermost().name, q.loadStoredDataKeys(chain.getInnermost())
 	for _, key := range keys {
 		var record wire.WrapsRecord
 		q.loadRecord(buildWrapsKey(namespace, key.DataKey.GetVersion(), q.getCompanyName(q.reader.Member), isRecovery), &record)
 		key.Wraps = record.Wraps
 	}
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, StoredDataKeys: keys}
+	return &wire.QueryResult{Code: wire.Code_CODE_OK, StoredDataKeys: keys, ScopeLength: chain.getScopeLength()}
 }
 
-func (q *queryEvaluator) readStoredCommitments(namespace string) *wire.QueryResult {
-	name, access := q.authorizeReader(operation.ParseNamespace, namespace, permissionAny)
+func (q *queryEvaluator) readStoredCommitments(query *wire.CommitmentsQuery) *wire.QueryResult {
+	access := q.authorizeScope(q.reader, query.StoredNamespace, query.StoredKey, permissionAny)
 	if access.code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: access.code}
 	}
-	q.observeChange(access.namespace.ChangeSequence)
+	q.observeScopes(&access.chain)
 	return &wire.QueryResult{
-		Code: wire.Code_CODE_OK, OriginClusterId: q.getOriginID(),
-		StoredDataKeys: q.loadStoredDataKeys(name.Namespace, access.namespace.DataKeyStatus.GetVersion()),
+		Code: wire.Code_CODE_OK, OriginClusterId: q.getOriginID(), ScopeLength: access.chain.getScopeLength(),
+		StoredDataKeys: q.loadStoredDataKeys(access.chain.getInnermost()),
 	}
+}
+
+// mayLackWraps reports whether a stored data key of scope may have no wrap to company. An outer grant makes a company a
+// recipient without a write to the scope's record, so that record cannot tell.
+func (q *queryEvaluator) mayLackWraps(scope *namespaceAccess, company string) bool {
+	if company == scope.owner {
+		return false
+	}
+	keys := q.loadStoredDataKeys(scope)
+	return len(keys) == wire.MaxStoredDataKeyCount || slices.ContainsFunc(keys, func(key *wire.WrappedDataKey) bool {
+		return q.getBytes(buildWrapsKey(scope.name, key.DataKey.GetVersion(), company, false)) == nil
+	})
 }

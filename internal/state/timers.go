@@ -39,6 +39,7 @@ const (
 	timerChangeLog = 'c' // sequence number
 	timerDataKey   = 'd' // key of a DataKeyUseRecord
 	timerExpiry    = 'e' // version, key
+	timerGrant     = 'g' // scope
 	timerToken     = 'n' // key of a spent token's record
 	timerOutcomes  = 'o' // sequence number
 	timerPurge     = 'p' // key
@@ -150,7 +151,7 @@ func (e *executor) handleTimer(key []byte, timer *wire.TimerRecord) {
 
 // waitsForRunningTime is false for the kinds whose effect is not permanent.
 func waitsForRunningTime(key []byte) bool {
-	return key[timerKindOffset] != timerExpiry && key[timerKindOffset] != timerSigner
+	return key[timerKindOffset] != timerExpiry && key[timerKindOffset] != timerSigner && key[timerKindOffset] != timerGrant
 }
 
 // fireTimer must not cancel a timer that would still have an effect: the scan that calls it would not see that.
@@ -173,6 +174,8 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 		}
 	case timerDataKey:
 		e.endDataKeyRetention(subject, getTimerTime(timerKey), timer.SkippedNs)
+	case timerGrant:
+		e.saveGrantExpiries(e.loadNamespaceAccess(string(subject)))
 	case timerToken:
 		e.addTokenUsage(subject, -1)
 	case timerSigner:

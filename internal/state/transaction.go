@@ -116,6 +116,10 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 		return e.executeInstallDataKey(kind.InstallDataKey, result)
 	case *wire.Operation_CreateNamespace:
 		return e.executeCreateNamespace(kind.CreateNamespace, result)
+	case *wire.Operation_CreateScope:
+		return e.executeCreateScope(kind.CreateScope, result)
+	case *wire.Operation_DeleteScope:
+		return e.executeDeleteScope(kind.DeleteScope)
 	case *wire.Operation_SetGrant:
 		return e.executeSetGrant(kind.SetGrant, result)
 	case *wire.Operation_RemoveGrant:

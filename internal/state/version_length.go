@@ -27,8 +27,8 @@ func (e *executor) retireVersion(key *mutableKey, version *wire.VersionRecord) {
 	e.writes.insertRecord(e.scratch.buildNumberedKey(tableVersion, key.name, version.Metadata.Version), version)
 	lengths := key.record.VersionLengths
 	length := len(version.Ciphertext) // 0 for a blob.
-	if version.Metadata.DeletionTimeNs != 0 {
-		length = 0 // It may have a timer.
+	if version.Metadata.DeletionTimeNs != 0 || version.Metadata.ScopeLength != 0 {
+		length = 0 // It may have a timer, and only its record names its scope.
 	}
 	lengths = append(key.versionLengths[:0], lengths[max(0, len(lengths)+versionLengthBytes-len(key.versionLengths)):]...)
 	key.record.VersionLengths = binary.BigEndian.AppendUint16(lengths, uint16(length))

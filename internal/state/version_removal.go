@@ -31,7 +31,7 @@ func (e *executor) removeOldestVersions(key *mutableKey, versionCount uint64) {
 		number := key.record.OldestVersion
 		length, dataKeyVersion := takeOldestVersionLength(key.record)
 		if length > 0 && (dataKeyVersion != 0 || !e.head.HasDataKeyCounts) {
-			e.countValue(key, number, dataKeyVersion, -1)
+			e.countValue(key, number, &wire.VersionMetadata{DataKeyVersion: dataKeyVersion}, -1)
 			e.addUsage(key.parsed.Company, -computeRecordBytes(key.name)-length, 0)
 			e.writes.deleteKey(e.scratch.buildNumberedKey(tableVersion, key.name, number))
 		} else {

@@ -41,6 +41,9 @@ func (m *Machine) acquirePinnedView(owner mvcc.PinOwner, sequence uint64) (*stat
 	}
 	state.latest = latest
 	state.recordReader = recordReader{rules: rules.Current, source: &state.view, members: latest.head.Epoch.MemberList, scratch: &state.ownScratch, namespaces: &state.ownMemo}
+	if state.view.Sequence == latest.head.Sequence {
+		state.logTimeNs = latest.head.Time
+	}
 	// The view is ahead of the head only inside FinishRestore.
 	if latest.cache.firstSequence <= state.view.Sequence && state.view.Sequence <= latest.head.Sequence {
 		state.cache = latest.cache

@@ -1134,7 +1134,7 @@ func (x *CreateNamespace) GetNamespace() string {
 	return ""
 }
 
-// CreateScope gives a prefix or a key its own data keys, under which all later puts there must be (S5).
+// CreateScope gives a prefix or a key its own data keys, under which all later puts there must be (S6).
 // It changes nothing if the scope exists.
 type CreateScope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

@@ -1220,6 +1220,7 @@ type CompanyRecord struct {
 	IsRemoved               bool                   `protobuf:"varint,30,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`                                              // The company receives no wrap, although it stays in its namespaces' recipient_companies.
 	RevocationNumber        uint64                 `protobuf:"varint,31,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`                         // The highest of its RevocationRecords.
 	RestoredTrust           *RestoredTrust         `protobuf:"bytes,81,opt,name=restored_trust,json=restoredTrust,proto3" json:"restored_trust,omitempty"`
+	ScopeDeletionSequence   uint64                 `protobuf:"varint,100,opt,name=scope_deletion_sequence,json=scopeDeletionSequence,proto3" json:"scope_deletion_sequence,omitempty"` // The last deletion of one of its namespaces or other scopes.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1322,6 +1323,13 @@ func (x *CompanyRecord) GetRestoredTrust() *RestoredTrust {
 		return x.RestoredTrust
 	}
 	return nil
+}
+
+func (x *CompanyRecord) GetScopeDeletionSequence() uint64 {
+	if x != nil {
+		return x.ScopeDeletionSequence
+	}
+	return 0
 }
 
 type RevocationRecord struct {
@@ -1923,7 +1931,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x12removal_skipped_ns\x18\x03 \x01(\x03R\x10removalSkippedNs\"h\n" +
 	"\vWrapsRecord\x12(\n" +
 	"\x05wraps\x18\x01 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12/\n" +
-	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\x95\x04\n" +
+	"\x13repairing_companies\x18\x02 \x03(\tR\x12repairingCompanies\"\xcd\x04\n" +
 	"\rCompanyRecord\x125\n" +
 	"\n" +
 	"issuer_key\x18\x01 \x01(\v2\x16.heptad.v1.WrappingKeyR\tissuerKey\x129\n" +
@@ -1936,7 +1944,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"is_removed\x18\x1e \x01(\bR\tisRemoved\x12+\n" +
 	"\x11revocation_number\x18\x1f \x01(\x04R\x10revocationNumber\x12?\n" +
-	"\x0erestored_trust\x18Q \x01(\v2\x18.heptad.v1.RestoredTrustR\rrestoredTrust\"z\n" +
+	"\x0erestored_trust\x18Q \x01(\v2\x18.heptad.v1.RestoredTrustR\rrestoredTrust\x126\n" +
+	"\x17scope_deletion_sequence\x18d \x01(\x04R\x15scopeDeletionSequence\"z\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\n" +

@@ -410,6 +410,7 @@ func (m *CompanyRecord) CloneVT() *CompanyRecord {
 	r.IsRemoved = m.IsRemoved
 	r.RevocationNumber = m.RevocationNumber
 	r.RestoredTrust = m.RestoredTrust.CloneVT()
+	r.ScopeDeletionSequence = m.ScopeDeletionSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1202,6 +1203,9 @@ func (this *CompanyRecord) EqualVT(that *CompanyRecord) bool {
 		return false
 	}
 	if !this.RestoredTrust.EqualVT(that.RestoredTrust) {
+		return false
+	}
+	if this.ScopeDeletionSequence != that.ScopeDeletionSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2536,6 +2540,13 @@ func (m *CompanyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ScopeDeletionSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScopeDeletionSequence))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.RestoredTrust != nil {
 		size, err := m.RestoredTrust.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3555,6 +3566,9 @@ func (m *CompanyRecord) SizeVT() (n int) {
 	if m.RestoredTrust != nil {
 		l = m.RestoredTrust.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ScopeDeletionSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScopeDeletionSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6721,6 +6735,25 @@ func (m *CompanyRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScopeDeletionSequence", wireType)
+			}
+			m.ScopeDeletionSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScopeDeletionSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10879,6 +10912,25 @@ func (m *CompanyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScopeDeletionSequence", wireType)
+			}
+			m.ScopeDeletionSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScopeDeletionSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,7 @@ func cutNamespace(name string) string {
 
 // recordRead takes an authorized query whose result goes to reader.
 func (h *keyHints) recordRead(reader *Connection, query *wire.Query) {
-	namespace := cutNamespace(query.GetGet().GetKey() + query.GetDataKeyStatus().GetNamespace())
+	namespace := cutNamespace(query.GetGet().GetKey() + query.GetDataKeyStatus().GetKey())
 	if namespace == "" {
 		return
 	}

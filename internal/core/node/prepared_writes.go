@@ -191,8 +191,10 @@ func getWrittenName(entry *wire.Operation) (name string, isVisible bool) {
 	if entry.GetCondition() != nil || entry.GetInstallDataKey() != nil || entry.GetRepairWraps() != nil {
 		return "", false
 	}
-	if namespace := entry.GetCreateNamespace().GetNamespace() + entry.GetSetGrant().GetNamespace() + entry.GetRemoveGrant().GetNamespace() + entry.GetSetBlock().GetNamespace(); namespace != "" {
-		return namespace + "/", true
+	scope := entry.GetCreateNamespace().GetNamespace() + entry.GetCreateScope().GetScope() + entry.GetDeleteScope().GetScope() +
+		entry.GetSetGrant().GetNamespace() + entry.GetRemoveGrant().GetNamespace() + entry.GetSetBlock().GetNamespace()
+	if scope != "" {
+		return operation.ConvertToKeyOrPrefix(scope), true
 	}
 	return entry.GetPut().GetKey() + entry.GetDelete().GetKey() + entry.GetUndelete().GetKey() + entry.GetDestroy().GetKey() + entry.GetPurge().GetKey() + entry.GetUpdateMetadata().GetKey(), true
 }
@@ -213,7 +215,11 @@ func listReadNames(query *wire.Query) (names []string) {
 	case *wire.Query_Changes:
 		return []string{kind.Changes.GetKeyOrPrefix()}
 	case *wire.Query_Namespace:
-		return []string{kind.Namespace.GetNamespace() + "/"}
+		return []string{operation.ConvertToKeyOrPrefix(kind.Namespace.GetNamespace())}
+	case *wire.Query_GrantList:
+		return []string{operation.ConvertToKeyOrPrefix(kind.GrantList.GetScope())}
+	case *wire.Query_Permissions:
+		return []string{operation.ConvertToKeyOrPrefix(kind.Permissions.GetName())}
 	case *wire.Query_NamespaceList:
 		return []string{kind.NamespaceList.GetCompany() + "/"}
 	case *wire.Query_Membership, *wire.Query_Quota, *wire.Query_WorkloadList, *wire.Query_WrappingKeys,

@@ -10,12 +10,12 @@ import (
 )
 
 // UnwrapStoredKeys is UnwrapDataKeys for a caller that does not yet know which version it needs. It returns up to
-// wire.MaxStoredDataKeyCount keys of a namespace, by version.
+// wire.MaxStoredDataKeyCount keys of a namespace, or of a key's innermost scope, by version.
 func (c *Caller) UnwrapStoredKeys(
-	ctx context.Context, credential membership.Credential, namespace string,
+	ctx context.Context, credential membership.Credential, namespaceOrKey string,
 ) (map[uint64]envelope.DataKey, error) {
 	results, err := c.callAnyIssuer(ctx, pendingCall{credential: &credential, resultCount: 1, buildMessage: func(Channel) *wire.IssuerCall {
-		return &wire.IssuerCall{Kind: &wire.IssuerCall_UnwrapStored{UnwrapStored: namespace}}
+		return &wire.IssuerCall{Kind: &wire.IssuerCall_UnwrapStored{UnwrapStored: namespaceOrKey}}
 	}})
 	if err != nil {
 		return nil, err

@@ -16,17 +16,18 @@ func HasUnblockedPrincipal(trustDomain string, principals iter.Seq[string], bloc
 			continue
 		}
 		for ; len(blocked) > 0 && blocked[0] <= principal; blocked = blocked[1:] {
-			if !coversPrincipal(block, blocked[0]) {
+			if !CoversPrincipal(block, blocked[0]) {
 				block = blocked[0]
 			}
 		}
-		if !coversPrincipal(block, principal) {
+		if !CoversPrincipal(block, principal) {
 			return true
 		}
 	}
 	return false
 }
 
-func coversPrincipal(outer, inner string) bool {
+// CoversPrincipal reports whether outer equals inner, or is an ID prefix of it.
+func CoversPrincipal(outer, inner string) bool {
 	return outer == inner || strings.HasSuffix(outer, "/") && strings.HasPrefix(inner, outer)
 }

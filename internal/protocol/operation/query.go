@@ -25,7 +25,8 @@ func ComputeQueryCost(query *wire.Query) int {
 		return max(1, min(len(kind.Commitments.GetNamespaces()), wire.MaxPageCount))
 	case *wire.Query_WrapDigests:
 		return max(1, min(len(kind.WrapDigests.GetVersions()), wire.MaxPageCount))
-	case *wire.Query_List, *wire.Query_DataKeyList, *wire.Query_NamespaceList, *wire.Query_Changes, *wire.Query_WorkloadList, *wire.Query_HoldList:
+	case *wire.Query_List, *wire.Query_DataKeyList, *wire.Query_NamespaceList, *wire.Query_Changes, *wire.Query_WorkloadList, *wire.Query_HoldList,
+		*wire.Query_GrantList:
 		return PageCost
 	default:
 		return 1

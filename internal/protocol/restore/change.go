@@ -15,20 +15,34 @@ const (
 	PermissionRead = 1 << iota
 	PermissionWrite
 	PermissionPut
+	PermissionAdmin
+	PermissionAudit
+	PermissionBackup
 )
 
 // GetPermissions returns the permissions of grant, which may be nil.
 func GetPermissions(grant *wire.Grant) (permissions uint32) {
-	if grant.GetCanRead() {
+	permissions = grant.GetPermissions()
+	if grant.GetCanRead() || permissions&PermissionAdmin != 0 {
 		permissions |= PermissionRead
 	}
-	if grant.GetCanWrite() {
+	if grant.GetCanWrite() || permissions&(PermissionAdmin|PermissionWrite) != 0 {
 		permissions |= PermissionWrite | PermissionPut
 	}
 	if grant.GetCanPut() {
 		permissions |= PermissionPut
 	}
 	return permissions
+}
+
+// FormatDelegations returns " admin=true", " audit=true" and " backup=true" for each of these that is in permissions.
+func FormatDelegations(permissions uint32) (text string) {
+	for index, name := range []string{"admin", "audit", "backup"} {
+		if permissions&(PermissionAdmin<<index) != 0 {
+			text += " " + name + "=true"
+		}
+	}
+	return text
 }
 
 // IsRevocation reports whether change ends identities or certificates. No later write undoes that.
@@ -109,8 +123,9 @@ func FormatChange(change *wire.TrustChange) string {
 		if permissions == 0 {
 			return fmt.Sprintf("grant removed: %q in %q", change.Principal, change.Namespace)
 		}
-		return fmt.Sprintf("grant limited to read=%t write=%t put=%t: %q in %q", permissions&PermissionRead != 0,
-			permissions&PermissionWrite != 0, permissions&PermissionPut != 0, change.Principal, change.Namespace)
+		return fmt.Sprintf("grant limited to read=%t write=%t put=%t%s: %q in %q", permissions&PermissionRead != 0,
+			permissions&PermissionWrite != 0, permissions&PermissionPut != 0, FormatDelegations(permissions),
+			change.Principal, change.Namespace)
 	case wire.TrustKind_TRUST_KIND_OWN_SUSPENSION:
 		return "suspended by itself: " + change.Company
 	case wire.TrustKind_TRUST_KIND_SUSPENSION:

@@ -5,7 +5,7 @@ import (
 )
 
 // ListWithdrawals returns the trust that a transaction of company withdraws if it is saved. Any grant may replace a
-// wider one, so each counts as a limit.
+// wider one, so each counts as a limit. A limit has no time, so a grant with an expiry counts as a removal.
 func ListWithdrawals(company string, operations []*wire.Operation) (changes []*wire.TrustChange) {
 	addChange := func(kind wire.TrustKind, change *wire.TrustChange) {
 		change.Kind, change.Company = kind, company
@@ -27,6 +27,9 @@ func ListWithdrawals(company string, operations []*wire.Operation) (changes []*w
 		case removal != nil:
 			addChange(wire.TrustKind_TRUST_KIND_GRANT_LIMIT,
 				&wire.TrustChange{Namespace: removal.Namespace, Principal: removal.Principal})
+		case grant.GetGrant().GetExpiresAtNs() != 0:
+			addChange(wire.TrustKind_TRUST_KIND_GRANT_LIMIT,
+				&wire.TrustChange{Namespace: grant.Namespace, Principal: grant.Grant.Principal})
 		case grant != nil:
 			addChange(wire.TrustKind_TRUST_KIND_GRANT_LIMIT, &wire.TrustChange{
 				Namespace: grant.Namespace, Principal: grant.Grant.GetPrincipal(), Permissions: GetPermissions(grant.Grant),

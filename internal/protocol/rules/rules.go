@@ -111,7 +111,7 @@ const (
 	PartialQuotas = Feature(Revision3)
 	// UniqueVersions: no interface reuses a key's version number after a purge or a restore.
 	UniqueVersions = Feature(Revision3)
-	// Scopes: a prefix or a key can have its own grants and data keys, and an empty scope can be deleted (S5).
+	// Scopes: a prefix or a key can have its own grants and data keys, and an empty scope can be deleted (S6).
 	Scopes = Feature(Revision3)
 	// ExtendedGrants: a grant can expire, name a group, and give the permissions admin, audit and backup.
 	ExtendedGrants = Feature(Revision3)

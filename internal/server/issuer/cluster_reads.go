@@ -151,7 +151,7 @@ func (c *call) unwrapDataKeys(ctx context.Context, entries []*wire.UnwrapCall_En
 // unwrapDataKey opens only a wrap that the cluster returned together with its verdict on the subject
 // (S3), so a revocation applies to the next call.
 func (c *call) unwrapDataKey(ctx context.Context, subject *wire.Subject, id envelope.DataKeyID) (envelope.DataKey, error) {
-	if _, err := operation.ParseNamespace(id.Namespace); err != nil {
+	if _, err := operation.ParseScope(id.Namespace); err != nil {
 		return envelope.DataKey{}, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}
 	if id.Version == 0 {

@@ -95,7 +95,7 @@ func (w *recoveryWrapper) wrapNamespaces(ctx context.Context) error {
 		return err
 	}
 	for after := w.lastNamespace; ; {
-		result, err := w.readRecord(ctx, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: &wire.NamespaceListQuery{Company: w.settings.Company, After: after}}})
+		result, err := w.readRecord(ctx, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: &wire.NamespaceListQuery{Company: w.settings.Company, After: after, IncludesScopes: true}}})
 		if err != nil {
 			return err
 		}

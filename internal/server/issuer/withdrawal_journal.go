@@ -17,6 +17,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -111,7 +113,7 @@ func (s *service) startJournal() {
 // journalWithdrawals refuses an operator only if the cluster answers that it is revoked, and accepts that operator's
 // revocation of itself. A restore turns an entry into a hold, so a false one does no lasting harm.
 func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry) ([]*wire.IssuerResult, error) {
-	if err := c.authenticateCaller(pki.RoleOperator); err != nil {
+	if err := c.authenticateCaller(pki.RoleOperator, pki.RoleWorkload); err != nil {
 		return nil, err
 	}
 	if err := checkBatchSize(len(entry.GetChanges())); err != nil {
@@ -119,7 +121,11 @@ func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry)
 	}
 	ctx, cancel := context.WithTimeout(ctx, journalAdmissionTimeout)
 	defer cancel()
-	if err := c.checkAdmission(ctx, c.buildSubject()); errors.Is(err, issuerapi.ErrDenied) {
+	if c.caller.Role != pki.RoleOperator {
+		if err := c.checkAdministrator(ctx, entry.Changes); err != nil {
+			return nil, err
+		}
+	} else if err := c.checkAdmission(ctx, c.buildSubject()); errors.Is(err, issuerapi.ErrDenied) {
 		entry.Changes = slices.DeleteFunc(entry.Changes, func(change *wire.TrustChange) bool { return !c.revokesCaller(change) })
 		if len(entry.Changes) == 0 {
 			return nil, err
@@ -130,6 +136,30 @@ func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry)
 		return nil, fmt.Errorf("%w: journal of withdrawals: %w", issuerapi.ErrUnavailable, err)
 	}
 	return []*wire.IssuerResult{{}}, nil
+}
+
+// checkAdministrator fails unless the cluster confirms that the caller administers the namespace of each change.
+func (c *call) checkAdministrator(ctx context.Context, changes []*wire.TrustChange) error {
+	subject, isChecked := c.buildSubject(), map[string]bool{}
+	for _, change := range changes {
+		scope, err := operation.ParseScope(change.GetNamespace())
+		if err != nil || !restore.IsAccessWithdrawal(change) {
+			return fmt.Errorf("%w: only an operator can journal a change of kind %s", issuerapi.ErrDenied, change.GetKind())
+		}
+		if isChecked[scope.Namespace] {
+			continue
+		}
+		query := &wire.PermissionsQuery{Name: scope.Namespace, Subject: subject}
+		result, err := c.readForSubject(ctx, subject, &wire.Query{Kind: &wire.Query_Permissions{Permissions: query}})
+		if err != nil {
+			return err
+		}
+		if result.Permissions&restore.PermissionAdmin == 0 {
+			return fmt.Errorf("%w: %s does not administer %s", issuerapi.ErrDenied, subject.Id, scope.Namespace)
+		}
+		isChecked[scope.Namespace] = true
+	}
+	return nil
 }
 
 func (c *call) revokesCaller(change *wire.TrustChange) bool {

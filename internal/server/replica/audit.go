@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/storage/auditlog"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -38,16 +39,15 @@ func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS, 
 	})
 }
 
-// authorizeOperator returns the session's identity if it may read the audit anchor, as only an operator
-// that is not revoked may.
-func (c *clientConn) authorizeOperator(session uint32) (*membership.Identity, error) {
+// authorizeSession returns the session's identity if it is admitted, and is an operator or has permission in its company.
+func (c *clientConn) authorizeSession(session, permission uint32) (*membership.Identity, error) {
 	reader := c.GetIdentity(session, time.Now())
 	if reader == nil {
 		return nil, frontend.ErrNoSession
 	}
-	result, err := c.replica.frontend.ReadLocally(reader, &wire.Query{Kind: &wire.Query_Audit{Audit: &wire.AuditQuery{}}})
-	if err == nil && result.Code != wire.Code_CODE_OK {
-		err = fmt.Errorf("%w: only an admitted operator may read audit logs and backups", frontend.ErrSessionNotAdmitted)
+	result, err := c.replica.frontend.ReadLocally(reader, &wire.Query{Kind: &wire.Query_Permissions{Permissions: &wire.PermissionsQuery{}}})
+	if err == nil && result.Permissions&permission == 0 {
+		err = fmt.Errorf("%w: only an admitted operator, or a grantee of audit or backup, may read audit logs or backups", frontend.ErrSessionNotAdmitted)
 	}
 	return reader, err
 }
@@ -55,7 +55,7 @@ func (c *clientConn) authorizeOperator(session uint32) (*membership.Identity, er
 // handleAuditFetch reads on another goroutine, so that a stuck disk blocks no other request.
 func (c *clientConn) handleAuditFetch(requestID uint64, request *wire.AuditFetch) error {
 	server := c.replica
-	reader, err := c.authorizeOperator(request.GetSession())
+	reader, err := c.authorizeSession(request.GetSession(), restore.PermissionAudit)
 	if err != nil {
 		return err
 	}

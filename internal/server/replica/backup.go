@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -14,11 +15,11 @@ import (
 // backupSignatureCost is in requests of the company's rate.
 const backupSignatureCost = 16
 
-// handleBackupFetch signs a checkpoint for any admitted operator whose company requested it, and
+// handleBackupFetch signs a checkpoint for any operator or grantee of backup whose company requested it, and
 // gives its content only to the own company's.
 func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFetch) error {
 	server := c.replica
-	reader, err := c.authorizeOperator(request.GetSession())
+	reader, err := c.authorizeSession(request.GetSession(), restore.PermissionBackup)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "only_first_data_key_checked",
-		edits:     []edit{{"client/write_key.go", "keys[index].status = answer.Result", "keys[index].status = answers[0].Result"}},
+		edits:     []edit{{"client/key_check.go", "c.addAnswer(indexes[position], answer)", "c.addAnswer(indexes[position], append(answers, answer)[0])"}},
 		detectors: []detector{{"client", "TestS4TransactionChecksEachKeyInOneFrame", "S4 violated"}},
 	},
 	{

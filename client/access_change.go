@@ -1,0 +1,148 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// accessBatchSize keeps a transaction that changes as many scopes at a third of its limit of work.
+const accessBatchSize = 256
+
+// AccessChange is the argument of ChangeAccess. Its lists apply in this order, so that an identity whose grant is
+// replaced by one on another scope keeps its access throughout.
+type AccessChange struct {
+	// CreateNamespaces may name existing ones.
+	CreateNamespaces []string
+	SetGrants        []ScopedGrant
+	// RemoveGrants needs only scopes and grantees, and may name absent grants.
+	RemoveGrants []ScopedGrant
+	// BatchTimeout, if not 0, bounds each batch of the change.
+	BatchTimeout time.Duration
+}
+
+// ChangeAccess is CreateNamespace, Grant and RevokeGrant for any number of scopes, in few writes. It validates the whole
+// change before the first. It is not atomic: after an error, repeat the call.
+func (s *Session) ChangeAccess(ctx context.Context, change AccessChange) error {
+	var grants, removals []*wire.Operation
+	var innerScopes []string
+	companiesByScope, members := map[string][]string{}, s.client.trust.getMembers()
+	for _, grant := range sortByScope(change.SetGrants) {
+		scope, err := NormalizeScope(grant.Scope)
+		if err != nil {
+			return err
+		}
+		operations, companies, err := s.client.trust.buildGrantOperations(scope, []Grant{grant.Grant})
+		if err != nil {
+			return err
+		}
+		if !members.IsVoter(members.FindMember(companies[0])) {
+			return newNonVoterError(scope, companies[0])
+		}
+		grants, companiesByScope[scope] = append(grants, operations...), append(companiesByScope[scope], companies...)
+		if isInnerScope(scope) {
+			innerScopes = append(innerScopes, scope)
+		}
+	}
+	for _, grant := range sortByScope(change.RemoveGrants) {
+		removal, err := s.client.trust.buildGrantRemoval(grant.Scope, grant.Grantee)
+		if err != nil {
+			return err
+		}
+		removals = append(removals, removal)
+	}
+	if err := s.createMissingNamespaces(ctx, change.CreateNamespaces, change.BatchTimeout); err != nil {
+		return err
+	}
+	if err := s.prepareScopes(ctx, slices.Compact(innerScopes), change.BatchTimeout); err != nil {
+		return err
+	}
+	if _, err := s.writeAccessBatches(ctx, append(grants, removals...), change.BatchTimeout); err != nil {
+		return err
+	}
+	return s.completeRecipients(ctx, companiesByScope, change.BatchTimeout)
+}
+
+// sortByScope returns a copy in which the changes of a scope are consecutive, so that execution saves it once.
+func sortByScope(grants []ScopedGrant) []ScopedGrant {
+	return slices.SortedStableFunc(slices.Values(grants), func(first, second ScopedGrant) int {
+		return strings.Compare(first.Scope, second.Scope)
+	})
+}
+
+func (s *Session) createMissingNamespaces(ctx context.Context, namespaces []string, batchTimeout time.Duration) error {
+	for _, namespace := range namespaces {
+		if _, err := operation.ParseNamespace(namespace); err != nil {
+			return newInvalidError(err)
+		}
+	}
+	if len(namespaces) == 0 {
+		return nil
+	}
+	listContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
+	defer cancel()
+	isPresent := map[string]bool{}
+	for namespace, err := range s.ListNamespaces(listContext, s.company) {
+		if err != nil {
+			return err
+		}
+		isPresent[namespace] = true
+	}
+	var operations []*wire.Operation
+	for _, namespace := range namespaces {
+		if !isPresent[namespace] {
+			operations, isPresent[namespace] = append(operations, buildNamespaceCreation(namespace)), true
+		}
+	}
+	_, err := s.writeAccessBatches(ctx, operations, batchTimeout)
+	return err
+}
+
+// writeAccessBatches commits operations in order, and returns the last write's result. It skips the creation of an
+// existing namespace and the removal of an absent grant, and waits for the company's rates.
+func (s *Session) writeAccessBatches(
+	ctx context.Context, operations []*wire.Operation, batchTimeout time.Duration,
+) (result WriteResult, err error) {
+	retries := connpool.NewRetryGate()
+	for batchSize := accessBatchSize; len(operations) > 0; {
+		batch := operations[:min(len(operations), batchSize)]
+		batchContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
+		err = retries.RunRequest(batchContext, 0, ErrRateLimited, func() (err error) {
+			result, err = s.writeDescribedOperations(batchContext, describeAccessOperation, batch)
+			return err
+		})
+		cancel()
+		failed := batch[result.FailedOperationIndex]
+		isRedundant := (failed.GetCreateNamespace() != nil && errors.Is(err, ErrConflict)) ||
+			(failed.GetRemoveGrant() != nil && errors.Is(err, ErrNotFound))
+		switch {
+		case err == nil:
+			operations = operations[len(batch):]
+		case isRedundant:
+			operations = slices.Delete(operations, result.FailedOperationIndex, result.FailedOperationIndex+1)
+		case errors.Is(err, ErrTooMuchWork) && len(batch) > 1:
+			batchSize = len(batch) / 2
+		default:
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+// describeAccessOperation returns the subject of an operation's error.
+func describeAccessOperation(step *wire.Operation) string {
+	if set := step.GetSetGrant(); set != nil {
+		return fmt.Sprintf("grant of %s to %s", set.Namespace, set.Grant.GetPrincipal())
+	}
+	if remove := step.GetRemoveGrant(); remove != nil {
+		return fmt.Sprintf("grant of %s to %s", remove.Namespace, remove.Principal)
+	}
+	return step.GetCreateNamespace().GetNamespace() + step.GetCreateScope().GetScope() + step.GetDeleteScope().GetScope()
+}

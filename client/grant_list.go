@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// GrantFilter selects the grants of ListGrants.
+type GrantFilter struct {
+	// Scope, if not empty, selects the grants on that scope and on those inside it. "org1/" selects a whole company.
+	Scope string
+	// Grantee, if not empty, selects the grants to that grantee or to an ID prefix that covers it. The cluster does not
+	// know an identity's groups, so ask for each of them separately.
+	Grantee string
+}
+
+// ListGrants returns the selected grants that the session may see, sorted by scope and grantee. Operators and auditors
+// see all grants by and to their company, a namespace's administrators those of a Scope in it, and anyone their own.
+func (s *Session) ListGrants(ctx context.Context, filter GrantFilter) ([]ScopedGrant, error) {
+	scopes := []string{filter.Scope}
+	if filter.Scope == "" {
+		scopes = nil
+		for _, member := range s.client.trust.getMembers().Members { // A removed company's grants stay in effect.
+			scopes = append(scopes, member.Name)
+		}
+	}
+	if filter.Grantee != "" {
+		if _, err := s.client.trust.findPrincipalCompany(filter.Grantee); err != nil {
+			return nil, err
+		}
+	}
+	lists := make([][]ScopedGrant, len(scopes))
+	reads, ctx := errgroup.WithContext(ctx)
+	for index, scope := range scopes {
+		reads.Go(func() (err error) {
+			lists[index], err = s.listScopeGrants(ctx, scope, filter.Grantee)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	return sortByScope(slices.Concat(lists...)), nil
+}
+
+func (s *Session) listScopeGrants(ctx context.Context, scope, grantee string) (grants []ScopedGrant, err error) {
+	if scope, err = NormalizeScope(scope); err != nil {
+		return nil, err
+	}
+	for after := ""; ; {
+		query := &wire.GrantListQuery{Scope: scope, Principal: grantee, After: after}
+		result, err := retryLaterPage(ctx, after, 0, func() (*wire.QueryResult, error) {
+			answer, err := s.read(ctx, scope, &wire.Query{Kind: &wire.Query_GrantList{GrantList: query}})
+			return answer.Result, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range result.ScopeGrants {
+			for _, grant := range entry.Grants {
+				grants = append(grants, ScopedGrant{Scope: entry.Scope, Grant: decodeGrant(grant)})
+			}
+		}
+		after = result.List.GetNextAfter()
+		if after == "" {
+			return grants, nil
+		}
+	}
+}

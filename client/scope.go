@@ -1,0 +1,172 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// maxConcurrentScopeCount bounds the scopes on which one call works at a time.
+	maxConcurrentScopeCount = 64
+	// A transaction that encrypts values again holds up to reencryptionBatchSize of them, and up to
+	// reencryptionBatchBytes unless it has only one.
+	reencryptionBatchSize  = 128
+	reencryptionBatchBytes = 256 << 10
+)
+
+// ListScopes iterates over a scope and those inside it that have their own data keys and that the session may use. For a
+// company, these are its namespaces, and the prefixes and keys that have had a grant.
+func (s *Session) ListScopes(ctx context.Context, scope string) iter.Seq2[string, error] {
+	return iteratePages("", func(after string) (Page, error) {
+		prefix, err := NormalizeScope(scope)
+		if err != nil {
+			return Page{}, err
+		}
+		company, _, _ := strings.Cut(prefix, "/")
+		query := &wire.NamespaceListQuery{Company: company, After: after, IncludesScopes: true, Prefix: prefix}
+		return retryLaterPage(ctx, after, 0, func() (Page, error) {
+			return s.readPage(ctx, scope, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: query}})
+		})
+	})
+}
+
+// prepareScopes precedes the grants on prefixes and keys. Once a scope exists, every put there is under its own data key,
+// so one pass over its values suffices (S6).
+func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeout time.Duration) error {
+	operations := make([]*wire.Operation, len(scopes))
+	for index, scope := range scopes {
+		operations[index] = &wire.Operation{Kind: &wire.Operation_CreateScope{CreateScope: &wire.CreateScope{Scope: scope}}}
+	}
+	if _, err := s.writeAccessBatches(ctx, operations, batchTimeout); err != nil {
+		return err
+	}
+	retries := connpool.NewRetryGate()
+	return runForScopes(ctx, scopes, func(ctx context.Context, scope string) error {
+		return (&reencryption{session: s, scope: scope, batchTimeout: batchTimeout, retries: retries}).saveValues(ctx)
+	})
+}
+
+// runForScopes calls run concurrently, and returns the first error.
+func runForScopes(ctx context.Context, scopes []string, run func(ctx context.Context, scope string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentScopeCount)
+	for _, scope := range scopes {
+		group.Go(func() error { return run(ctx, scope) })
+	}
+	return group.Wait()
+}
+
+// reencryption saves each current value of a scope that is under an outer scope's data key as a new version.
+type reencryption struct {
+	session      *Session
+	scope        string
+	batchTimeout time.Duration
+	retries      connpool.RetryGate
+}
+
+func (r *reencryption) saveValues(ctx context.Context) error {
+	if !strings.HasSuffix(r.scope, "/") {
+		return r.saveKeys(ctx, []string{r.scope})
+	}
+	for options := (ListOptions{IsRecursive: true}); ; {
+		var page Page
+		if err := r.runBatch(ctx, func(ctx context.Context) (err error) {
+			page, err = r.session.ListPage(ctx, r.scope, options)
+			return err
+		}); err != nil {
+			return err
+		}
+		if err := r.saveKeys(ctx, page.Names); err != nil || page.NextAfter == "" {
+			return err
+		}
+		options.After = page.NextAfter
+	}
+}
+
+func (r *reencryption) runBatch(ctx context.Context, run func(ctx context.Context) error) error {
+	ctx, cancel := applyOptionalTimeout(ctx, r.batchTimeout)
+	defer cancel()
+	return r.retries.RunRequest(ctx, 0, ErrRateLimited, func() error { return run(ctx) })
+}
+
+// saveKeys halves a batch that is too large.
+func (r *reencryption) saveKeys(ctx context.Context, keys []string) error {
+	for batchSize := reencryptionBatchSize; len(keys) > 0; {
+		batch := keys[:min(len(keys), batchSize)]
+		err := r.runBatch(ctx, func(ctx context.Context) error {
+			for {
+				if err := r.saveBatch(ctx, batch); !errors.Is(err, ErrConflict) {
+					return err
+				}
+			}
+		})
+		switch isTooLarge := errors.Is(err, ErrResultTooLarge) || errors.Is(err, ErrTooMuchWork); {
+		case err == nil:
+			keys = keys[len(batch):]
+		case isTooLarge && len(batch) > 1:
+			batchSize = len(batch) / 2
+		default:
+			return fmt.Errorf("encrypt the values of %s under its own data key: %w", r.scope, err)
+		}
+	}
+	return nil
+}
+
+// saveBatch returns ErrConflict if one of keys changes meanwhile. It skips a value that cannot be decrypted, because any
+// writer can store one.
+func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
+	results, err := r.session.readEncryptedValues(ctx, nil, keys, nil)
+	if err != nil {
+		return err
+	}
+	byteCount := 0
+	results = slices.DeleteFunc(results, func(result *encryptedResult) bool {
+		if errors.Is(result.Err, ErrNotFound) || int(result.value.GetVersion().GetScopeLength()) >= len(r.scope) {
+			return true
+		}
+		byteCount += len(result.value.Ciphertext)
+		return false
+	})
+	if len(results) > 1 && byteCount > reencryptionBatchBytes {
+		return ErrResultTooLarge
+	}
+	r.session.decryptResults(ctx, results, issuerapi.MaxBatchSize, 0)
+	var operations []Operation
+	for _, result := range results {
+		switch {
+		case result.Err == nil:
+			operations = append(operations,
+				NewChangeCondition(result.Key, result.ChangeSequence, result.ChangeIndex), buildEqualPut(result.GetResult))
+		case isWrapUnusable(result.Err) || errors.Is(result.Err, envelope.ErrInvalidCiphertext):
+			r.session.client.logger.Warn("the grant omits a value that cannot be decrypted", "error", result.Err)
+		default:
+			return result.Err
+		}
+	}
+	if len(operations) > 0 {
+		_, err = r.session.Commit(ctx, operations...)
+	}
+	return err
+}
+
+// buildEqualPut returns a put of the current value that keeps its expiry and prunes no version.
+func buildEqualPut(current GetResult) Operation {
+	put := NewPut(current.Key, current.Value).WithExpectedVersion(current.CurrentVersion)
+	put.keepsVersions = true
+	if !current.ExplicitExpiry.IsZero() {
+		return put.WithExpiry(current.ExplicitExpiry)
+	}
+	return put.WithDefaultExpiry(current.DeletionTime)
+}

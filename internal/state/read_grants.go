@@ -1,0 +1,93 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func (q *queryEvaluator) readPermissions(query *wire.PermissionsQuery) *wire.QueryResult {
+	subject, code := q.reader, wire.Code_CODE_OK
+	if query.GetSubject() != nil {
+		if subject, code = q.admitSubject(query.Subject, false); code != wire.Code_CODE_OK {
+			return &wire.QueryResult{Code: code}
+		}
+	}
+	name, applicable := cmp.Or(query.GetName(), q.getCompanyScope(subject)), permissionAny|permissionAdmin
+	if operation.IsCompanyScope(name) {
+		applicable = permissionAudit | permissionBackup
+	}
+	parsed, access := q.authorizeSubject(subject, operation.ParseAnyName, name, applicable)
+	if access.code == wire.Code_CODE_INVALID {
+		return &wire.QueryResult{Code: access.code}
+	}
+	if operation.IsCompanyScope(name) && q.isOwnerOperator(subject, parsed) {
+		access.permissions = permissionAll // The scope has no record before its first grant.
+	}
+	q.observeScopes(&access.chain)
+	return &wire.QueryResult{Code: code, Permissions: uint32(access.permissions & applicable)}
+}
+
+// canAudit reports whether the reader is an operator, or has the permission audit of its company.
+func (q *queryEvaluator) canAudit() bool {
+	if q.reader.Role == pki.RoleOperator {
+		return true
+	}
+	_, access := q.authorizeReader(operation.ParseGrantScope, q.getCompanyScope(q.reader), permissionAudit)
+	return access.code == wire.Code_CODE_OK
+}
+
+// listGrants decodes the stored records, because a scan through the access cache would cost ten times as much.
+func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResult {
+	name, err := operation.ParseGrantScope(query.GetScope())
+	if err != nil || len(query.After) > wire.MaxKeyBytes || len(query.Principal) > wire.MaxPrincipalBytes {
+		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
+	}
+	if q.members.FindMember(name.Company) < 0 {
+		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
+	}
+	isVisible, head := q.buildGrantVisibility(name), q.getHeadRecord()
+	q.observeChange(head.RewindSequence)
+	q.observeChange(q.loadCompany(name.Company).GetScopeDeletionSequence())
+	result, budget := &wire.QueryResult{Code: wire.Code_CODE_OK, List: &wire.ListPage{}}, scanBudget{}
+	q.scanScope(tableNamespace, query.Scope, query.After, func(key, value []byte) bool {
+		var record wire.NamespaceRecord
+		q.decodeRecord(key, bytes.Clone(value), &record)
+		q.observeChange(record.ChangeSequence)
+		grants := slices.DeleteFunc(listUnheldGrants(&record), func(grant *wire.Grant) bool {
+			isExpired := grant.ExpiresAtNs != 0 && grant.ExpiresAtNs <= head.TimeNs
+			isSelected := query.Principal == "" || operation.CoversPrincipal(grant.Principal, query.Principal)
+			return isExpired || !isSelected || !isVisible(grant.Principal)
+		})
+		for _, grant := range grants {
+			q.observeExpiry(grant.ExpiresAtNs)
+		}
+		if len(grants) > 0 {
+			result.ScopeGrants = append(result.ScopeGrants, &wire.ScopeGrants{Scope: string(key[1:]), Grants: grants})
+		}
+		if budget.chargeRecord(len(key) + len(value)) {
+			result.List.NextAfter = string(key[1:])
+		}
+		return result.List.NextAfter == ""
+	})
+	q.loadedValueBytes += budget.byteCount
+	return result
+}
+
+// buildGrantVisibility returns the function that reports whether the reader may see a grant inside name.
+func (q *queryEvaluator) buildGrantVisibility(name operation.Key) func(principal string) bool {
+	trustDomain, canAudit := q.members.Members[q.reader.Member].TrustDomain, q.canAudit()
+	_, access := q.authorizeReader(operation.ParseGrantScope, name.Namespace, permissionAdmin)
+	seesAll := access.code == wire.Code_CODE_OK || (canAudit && name.Company == q.getCompanyName(q.reader.Member))
+	domainPrefix, groupPrefix := spiffeScheme+trustDomain+"/", pki.BuildGroupID(trustDomain, "")
+	return func(principal string) bool {
+		group, isGroup := strings.CutPrefix(principal, groupPrefix)
+		isOwn := operation.CoversPrincipal(principal, q.reader.ID) || (isGroup && slices.Contains(q.reader.Groups, group))
+		return seesAll || isOwn || (canAudit && strings.HasPrefix(principal, domainPrefix))
+	}
+}
