@@ -360,7 +360,7 @@ type IssuerCall_ReportPosition struct {
 }
 
 type IssuerCall_UnwrapStored struct {
-	UnwrapStored string `protobuf:"bytes,20,opt,name=unwrap_stored,json=unwrapStored,proto3,oneof"` // A namespace. The result is a DataKeySet.
+	UnwrapStored string `protobuf:"bytes,20,opt,name=unwrap_stored,json=unwrapStored,proto3,oneof"` // A namespace or a key. The result is a DataKeySet.
 }
 
 type IssuerCall_Unwrap struct {

@@ -1571,7 +1571,7 @@ type NamespaceListQuery struct {
 	Company        string                 `protobuf:"bytes,1,opt,name=company,proto3" json:"company,omitempty"`
 	After          string                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	IncludesScopes bool                   `protobuf:"varint,100,opt,name=includes_scopes,json=includesScopes,proto3" json:"includes_scopes,omitempty"` // Also list the scopes inside namespaces.
-	Prefix         string                 `protobuf:"bytes,101,opt,name=prefix,proto3" json:"prefix,omitempty"`                                        // If not empty, list only the scopes whose names start with this prefix.
+	Prefix         string                 `protobuf:"bytes,101,opt,name=prefix,proto3" json:"prefix,omitempty"`                                        // If not empty, list only this scope and those inside it.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1752,7 +1752,7 @@ func (x *ScopeGrants) GetGrants() []*Grant {
 // PermissionsQuery reads the reader's permissions on a key, a prefix, a namespace or a company scope.
 type PermissionsQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`       // Empty selects the scope of the reader's company.
 	Subject       *Subject               `protobuf:"bytes,2,opt,name=subject,proto3" json:"subject,omitempty"` // In place of the reader, if that is the subject's issuer or operator.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
