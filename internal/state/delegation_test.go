@@ -41,6 +41,9 @@ func TestAuditAndBackupAllowNothingElse(t *testing.T) {
 
 	f.requireRead(wire.Code_CODE_OK, auditor, auditQuery)
 	f.requireRead(wire.Code_CODE_DENIED, archiver, auditQuery)
+	namespaceQuery := &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: &wire.NamespaceListQuery{Company: "org1"}}}
+	require.Equal(t, []string{testNamespace}, f.requireRead(wire.Code_CODE_OK, auditor, namespaceQuery).List.Names)
+	require.Empty(t, f.requireRead(wire.Code_CODE_OK, archiver, namespaceQuery).List.Names)
 	f.requireResult(wire.Code_CODE_DENIED, f.signCommand(auditor, checkpoint))
 	f.requireResult(wire.Code_CODE_OK, f.signCommand(archiver, checkpoint))
 	for _, grantee := range []pkitest.Key{auditor, archiver} {

@@ -161,6 +161,10 @@ func (q *queryEvaluator) getAdministrator() *membership.Identity {
 	if q.reader.Role != pki.RoleIssuer {
 		return q.reader
 	}
+	return q.buildOwnOperator()
+}
+
+func (q *queryEvaluator) buildOwnOperator() *membership.Identity {
 	return &membership.Identity{Member: q.reader.Member, Identity: pki.Identity{Role: pki.RoleOperator}}
 }
 

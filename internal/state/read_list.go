@@ -128,14 +128,17 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
 	}
 	q.observeChange(q.loadCompany(query.Company).GetScopeDeletionSequence())
-	parse := operation.ParseNamespace
+	subject, parse := q.getAdministrator(), operation.ParseNamespace
+	if query.Company == q.getCompanyName(q.reader.Member) && q.canAudit() {
+		subject = q.buildOwnOperator()
+	}
 	if query.IncludesScopes {
 		parse = operation.ParseScope
 	}
 	page, budget := &wire.ListPage{}, scanBudget{}
 	q.scanScope(tableNamespace, prefix, query.After, func(key, value []byte) bool {
 		name := string(key[1:])
-		if _, access := q.authorizeSubject(q.getAdministrator(), parse, name, permissionAny); access.code == wire.Code_CODE_OK {
+		if _, access := q.authorizeSubject(subject, parse, name, permissionAny); access.code == wire.Code_CODE_OK {
 			page.Names = append(page.Names, name)
 		}
 		// Where the budget ends depends on the size of every record so far.

@@ -135,8 +135,12 @@ func BenchmarkAuthorizedGet(b *testing.B) {
 		for _, includesResult := range []bool{true, false} {
 			b.Run(fmt.Sprintf("is_prefix=%t/includes_result=%t", strings.HasSuffix(scopeFormat, "/"), includesResult), func(b *testing.B) {
 				b.ReportAllocs()
+				read := f.machine.ReadDigest
+				if includesResult {
+					read = f.machine.Read
+				}
 				for index := 0; b.Loop(); index = (index + 1) % serviceCount {
-					answer, err := f.machine.answerQuery(readers[index].Identity, queries[index], mvcc.Latest, includesResult)
+					answer, err := read(readers[index].Identity, queries[index], mvcc.Latest)
 					if err != nil || answer.Rejections != nil {
 						b.Fatal("the get has failed", err)
 					}

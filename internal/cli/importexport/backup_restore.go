@@ -60,10 +60,8 @@ func (i *Importer) readBackupKeys(ctx context.Context, revert Revert, source mvc
 			return nil, err
 		}
 		version := stored.Record.Current.Metadata
-		name := issuerapi.DataKeyName{Namespace: parsed.Namespace, Version: version.DataKeyVersion}
-		if version.ScopeLength > 0 {
-			name.Namespace = stored.Name[:min(len(stored.Name), int(version.ScopeLength))]
-		}
+		scope := operation.GetDataKeyScope(stored.Name, parsed.Namespace, version.ScopeLength)
+		name := issuerapi.DataKeyName{Namespace: scope, Version: version.DataKeyVersion}
 		if openers[name] == nil {
 			openers[name] = sync.OnceValues(func() (client.DecryptFunc, error) {
 				return i.openDataKey(ctx, source, name, parsed.Company)
