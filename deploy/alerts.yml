@@ -1,10 +1,10 @@
-# Prometheus alert rules for one company. They expect the scrape jobs heptad-replica, heptad-issuer, heptad-gateway and heptad-agent.
+# Prometheus alert rules for one company. They expect the scrape jobs heptad-replica, heptad-issuer, heptad-gateway, heptad-agent and heptad-rotator.
 # The scrape interval must be at most 1 minute. With scrape and evaluation intervals of 5 s, a lying member is named within 30 s.
 groups:
   - name: heptad
     rules:
       - alert: HeptadProcessDown
-        expr: up{job=~"heptad-(replica|issuer|gateway|agent)"} == 0
+        expr: up{job=~"heptad-(replica|issuer|gateway|agent|rotator)"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -155,3 +155,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Run heptad company create-gateway with the offline root, and replace credential.pem."
+  - name: heptad-rotator
+    rules:
+      - alert: HeptadRotationOverdue
+        expr: heptad_rotator_overdue_seconds > 300
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.engine }} rotation is overdue. heptad rotator status names the key and its last error."

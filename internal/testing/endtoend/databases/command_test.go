@@ -110,6 +110,11 @@ func (f *fixture) testOutage(t *testing.T) {
 	}
 	waitForPage(t, metricsAddress+"/metrics", `heptad_rotator_failures_total{engine="command",step="apply"} [1-9]`)
 	waitForPage(t, metricsAddress+"/metrics", `heptad_rotator_overdue_seconds{engine="command"} [1-9]`)
+	alertMetrics := regexp.MustCompile(`heptad_rotator_\w+`).FindAllString(readFile(t, "../../../../deploy/alerts.yml"), -1)
+	require.NotEmpty(t, alertMetrics)
+	for _, name := range alertMetrics {
+		waitForPage(t, metricsAddress+"/metrics", "\n"+name+"[ {]")
+	}
 	require.Equal(t, "sh, action set: outage for (redacted) at (redacted)", readStatus().LastError)
 	require.Regexp(t, `org1/default/outage +failing +- +never +now +sh, action set`, f.runRotator("status", configPath).Stdout)
 
