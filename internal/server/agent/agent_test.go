@@ -70,6 +70,7 @@ func TestAgent(t *testing.T) {
 			"RevocationAfterReplacementEndsFileTokens": f.testRevocationAfterReplacementEndsFileTokens,
 			"WrittenVersionNeedsNoRead":                f.testWrittenVersionNeedsNoRead,
 			"Events":                                   f.testEvents, "EventsFollowAccess": f.testEventsFollowAccess, "StaticCredentials": f.testStaticCredentials,
+			"EventsOfGrantedPrefixes":        f.testEventsOfGrantedPrefixes,
 			"IdleTokenFileFollowsRevocation": f.testIdleTokenFileFollowsRevocation,
 		} {
 			t.Run(name, func(t *testing.T) {

@@ -91,20 +91,39 @@ func (f *changeFeed) addWatches(from client.Cursor) error {
 	starts.SetLimit(maxSubscriptionReadCount)
 	for _, company := range f.session.GetClient().GetTrust().GetAllCompanies() {
 		lists.Go(func() error {
-			for namespace, err := range f.session.ListNamespaces(ctx, company) {
-				if err != nil {
+			targetsByNamespace, err := f.listTargets(ctx, company)
+			for _, targets := range targetsByNamespace {
+				starts.Go(func() (err error) {
+					for index := 0; index < len(targets) && err == nil; index++ {
+						err = ignoreDenial(f.addWatch(ctx, targets[index], from))
+					}
 					return err
-				}
-				starts.Go(func() error { return f.watchNamespace(ctx, namespace, from) })
+				})
 			}
-			return nil
+			return err
 		})
 	}
 	return errors.Join(lists.Wait(), starts.Wait())
 }
 
-func (f *changeFeed) watchNamespace(ctx context.Context, namespace string, from client.Cursor) error {
-	return ignoreDenial(f.addWatch(ctx, namespace+"/", from))
+// listTargets returns the prefixes and keys of company that the session may be able to read, each before those inside it.
+func (f *changeFeed) listTargets(ctx context.Context, company string) (targetsByNamespace map[string][]string, err error) {
+	targetsByNamespace = map[string][]string{}
+	for namespace, err := range f.session.ListNamespaces(ctx, company) {
+		if err != nil {
+			return nil, err
+		}
+		targetsByNamespace[namespace] = []string{namespace + "/"}
+	}
+	grants, err := f.session.ListGrants(ctx, client.GrantFilter{Scope: company + "/"})
+	for _, grant := range grants {
+		segments := strings.SplitN(grant.Scope, "/", 3)
+		if isInsideNamespace := len(segments) == 3; isInsideNamespace && grant.Permission&client.PermissionRead != 0 {
+			namespace := company + "/" + segments[1]
+			targetsByNamespace[namespace] = append(targetsByNamespace[namespace], grant.Scope)
+		}
+	}
+	return targetsByNamespace, err
 }
 
 // addWatch watches target unless a watch covers it, and closes the watches that it covers.

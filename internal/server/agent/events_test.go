@@ -124,6 +124,22 @@ func (f *fixture) testEventsFollowAccess(t *testing.T) {
 	requirePolicyClosure(t, connection)
 }
 
+func (f *fixture) testEventsOfGrantedPrefixes(t *testing.T) {
+	subscriber, id := f.logInSubscriber(t, "prefixes")
+	_, err := f.session.CreateNamespace(endtoend.NewContext(t), "org1/prefixes")
+	require.NoError(t, err)
+	for _, scope := range []string{"outer/", "outer/inner/", "key"} {
+		_, err := f.session.Grant(endtoend.NewContext(t), "org1/prefixes/"+scope, client.Grant{Grantee: id, Permission: client.PermissionRead})
+		require.NoError(t, err)
+	}
+	connection := subscribeToEvents(t, subscriber, "*")
+	endtoend.PutValue(t, f.session, "org1/prefixes/key2", nil)
+	for _, name := range []string{"outer/inner/a", "key", "outer/a"} {
+		endtoend.PutValue(t, f.session, "org1/prefixes/"+name, nil)
+		requireEvent(t, connection, "kv-v2/data-write org1/data/prefixes/"+name+" 1")
+	}
+}
+
 func (f *fixture) testRefusedSubscriptions(t *testing.T) {
 	f.Require(t, 400, "GET", subscribePath+"kv*?json=true", "")
 	for _, target := range []string{"kv*", "kv*?json=maybe", "kv*?json=true&filter=a", "?json=true", "%ff?json=true"} {

@@ -43,7 +43,7 @@ func TestCommandEngine(t *testing.T) {
 	endtoend.PutValue(t, f.session, "org1/admin/provider", []byte("provider-secret"))
 	runSubtests(t, map[string]func(*testing.T){
 		"FencingToken": f.testFencingToken, "Outage": f.testOutage, "Schedule": f.testSchedule,
-		"FailedLogin": f.testFailedLogin, "WrongConfiguration": f.testWrongStoreConfiguration,
+		"FailedLogin": f.testFailedLogin, "WrongConfiguration": f.testWrongStoreConfiguration, "OrdinaryWorkload": f.testOrdinaryWorkload,
 	})
 }
 
@@ -149,9 +149,43 @@ func (f *fixture) testWrongStoreConfiguration(t *testing.T) {
 	}
 }
 
+// testOrdinaryWorkload gives the rotator only the grants that it needs, and reads as another company.
+func (f *fixture) testOrdinaryWorkload(t *testing.T) {
+	ctx, directory := endtoend.NewContext(t), t.TempDir()
+	settings, err := config.LoadClient(f.Companies[0].ClientConfigPath)
+	require.NoError(t, err)
+	token, err := f.session.CreateEnrollmentToken(ctx, "rotator", time.Hour)
+	require.NoError(t, err)
+	credential, err := client.Enroll(ctx, f.session.GetClient().GetTrust(), settings.IssuerAddress[0], token)
+	require.NoError(t, err)
+	settings.CredentialFile = filepath.Join(directory, "credential.pem")
+	configPath, rotation := filepath.Join(directory, "rotator.toml"), buildCommandRotation("shared/api", "", "")
+	require.NoError(t, credential.Save(settings.CredentialFile))
+	require.NoError(t, config.Save(filepath.Join(directory, "client.toml"), settings))
+	require.NoError(t, config.Save(configPath, config.Rotator{ClientConfig: "client.toml", Rotations: []config.Rotation{rotation}}))
+	grantAccess := func(scope, grantee string, permission client.Permission) {
+		_, err := f.session.Grant(endtoend.NewContext(t), scope, client.Grant{Grantee: grantee, Permission: permission})
+		require.NoError(t, err)
+	}
+	const rotatorID = "spiffe://org1.example/rotator"
+	consumer := f.OpenSession(1)
+	grantAccess(rotation.Key, consumer.GetID(), client.PermissionRead)
+	grantAccess("org1/default/shared/", rotatorID, client.PermissionReadWrite)
+	grantAccess(rotation.ConnectionKey, rotatorID, client.PermissionRead)
+	requireStartError(t, configPath, "state_prefix: the rotator needs read-write access to org1/admin/rotator-state/")
+	grantAccess("org1/admin/rotator-state/org1/default/shared/", rotatorID, client.PermissionReadWrite)
+	startProcess(t, "heptad", "rotator", "--config", configPath)
+	endtoend.WaitUntil(t, func() error { _, err := consumer.Get(endtoend.NewContext(t), rotation.Key); return err })
+}
+
 func (f *fixture) requireConfigError(t *testing.T, rotation config.Rotation, expectedError string) {
 	t.Helper()
-	command := exec.CommandContext(endtoend.NewContext(t), "heptad", "rotator", "--config", f.writeConfig(t, "", rotation))
+	requireStartError(t, f.writeConfig(t, "", rotation), expectedError)
+}
+
+func requireStartError(t *testing.T, configPath, expectedError string) {
+	t.Helper()
+	command := exec.CommandContext(endtoend.NewContext(t), "heptad", "rotator", "--config", configPath)
 	output, _ := command.CombinedOutput() // The exit status is checked below.
 	require.Contains(t, string(output), expectedError)
 	require.NotContains(t, string(output), "-secret")
