@@ -23,7 +23,7 @@ func listCommands(command *cobra.Command) []*cobra.Command {
 
 func TestEveryCommandFollowsTheConventions(t *testing.T) {
 	// Servers print logs, and the offline company commands print only the next step.
-	printsNoRecord := regexp.MustCompile(`^heptad (dev|replica|issuer|gateway|csi-provider|company .*)$`)
+	printsNoRecord := regexp.MustCompile(`^heptad (dev|replica|issuer|gateway|csi-provider|company .*|volume .*)$`)
 	for _, command := range listCommands(newRootCommand()) {
 		path := command.CommandPath()
 		require.NotEmpty(t, command.Short, path)
