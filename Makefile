@@ -16,18 +16,43 @@ build:
 RELEASE_VERSION ?= $(shell git describe --tags --match 'v[0-9]*' --always --dirty)
 RELEASE_PLATFORMS ?= linux-amd64 linux-arm64 darwin-arm64
 RELEASE_DIRECTORY ?= dist
+RELEASE_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags '-s -w -X github.com/rivenmoor/heptad/internal/base/buildinfo.releaseVersion=$(RELEASE_VERSION)'
 release:
 	$(if $(RELEASE_VERSION),,$(error RELEASE_VERSION is empty: set it, or run make in a git checkout))
 	set -e; staging_directory=$$(mktemp -d); trap 'rm -rf "$$staging_directory"' EXIT; mkdir -p "$(RELEASE_DIRECTORY)"; \
 	for platform in $(RELEASE_PLATFORMS); do \
 		name="heptad-$(RELEASE_VERSION)-$$platform"; \
-		CGO_ENABLED=0 GOOS=$${platform%-*} GOARCH=$${platform#*-} go build -trimpath -o "$$staging_directory/$$name/" \
-			-ldflags '-s -w -X github.com/rivenmoor/heptad/internal/base/buildinfo.releaseVersion=$(RELEASE_VERSION)' ./cmd/heptad; \
+		GOOS=$${platform%-*} GOARCH=$${platform#*-} $(RELEASE_BUILD) -o "$$staging_directory/$$name/" ./cmd/heptad; \
 		cp -R README.md CHANGELOG.md deploy docs "$$staging_directory/$$name/"; \
 		tar -C "$$staging_directory" -czf "$(RELEASE_DIRECTORY)/$$name.tar.gz" "$$name"; \
 	done
 	cd "$(RELEASE_DIRECTORY)" && $(if $(shell command -v sha256sum),sha256sum,shasum -a 256) \
 		$(RELEASE_PLATFORMS:%=heptad-$(RELEASE_VERSION)-%.tar.gz) > SHA256SUMS
+
+# The container image. Only `image` needs IMAGE_BUILDER, which may also be podman or buildah.
+IMAGE ?= heptad:$(RELEASE_VERSION)
+IMAGE_ARCHITECTURE ?= $(shell go env GOARCH)
+IMAGE_BUILDER ?= docker
+IMAGE_CA_FILE ?= $(firstword $(wildcard /etc/ssl/certs/ca-certificates.crt /etc/pki/tls/certs/ca-bundle.crt) /etc/ssl/cert.pem)
+IMAGE_ROOT := $(CURDIR)/bin/image-root
+.PHONY: image image-root install-kubernetes test-kubernetes
+image: image-root
+	$(IMAGE_BUILDER) build --platform linux/$(IMAGE_ARCHITECTURE) --file deploy/Dockerfile --tag "$(IMAGE)" "$(IMAGE_ROOT)"
+image-root:
+	mkdir -p "$(IMAGE_ROOT)/etc/ssl/certs"
+	cp -f "$(IMAGE_CA_FILE)" "$(IMAGE_ROOT)/etc/ssl/certs/ca-certificates.crt"
+	GOOS=linux GOARCH=$(IMAGE_ARCHITECTURE) $(RELEASE_BUILD) -o "$(IMAGE_ROOT)/usr/local/bin/" ./cmd/heptad
+	chmod -R u=rwX,go=rX "$(IMAGE_ROOT)"
+
+# Installs the chart on a kube-apiserver, and runs its containers' commands with the image's binary. Needs Linux and micromamba.
+# docs/operations/kubernetes.md has the KUBERNETES_TEST_FLAGS that add External Secrets Operator.
+install-kubernetes: image-root $(PEER_DIRECTORY)/kubernetes/bin/helm
+test-kubernetes: install-kubernetes
+	PATH="$(PEER_DIRECTORY)/kubernetes/bin:$$PATH" go test -count=1 ./internal/testing/endtoend/kubernetes \
+		-image-root "$(IMAGE_ROOT)" $(KUBERNETES_TEST_FLAGS)
+$(PEER_DIRECTORY)/kubernetes/bin/helm:
+	micromamba create --yes --quiet --prefix "$(PEER_DIRECTORY)/kubernetes" --override-channels --channel conda-forge \
+		kubernetes-server=1.34.3 kubernetes-client=1.34.3 kubernetes-helm=4.2.0 etcd
 
 # Installs the work tree as a user would: from this platform's archive, with `go install`, and as a library. Needs git.
 check-install:
