@@ -3,6 +3,7 @@ package operations_test
 import (
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -53,9 +54,33 @@ func checkFileModes(t *testing.T, book *runbook) {
 	}
 }
 
+func listUnits(t *testing.T) []string {
+	names, err := fs.Glob(os.DirFS(filepath.Join(repositoryRoot, "deploy")), "*.service")
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	return names
+}
+
+// A command line that parses fails only at its missing configuration file.
+func TestUnitsHaveValidCommandLines(t *testing.T) {
+	for _, name := range listUnits(t) {
+		unit := readRepositoryFile(t, "deploy/"+name)
+		variables := map[string]string{"PREFIX": "org1/default/billing"}
+		for _, match := range regexp.MustCompile(`(?m)^Environment="(\w+)=(.*)"`).FindAllStringSubmatch(unit, -1) {
+			variables[match[1]] = match[2]
+		}
+		line := regexp.MustCompile(`(?m)^ExecStart=/usr/local/bin/heptad(.*)`).FindStringSubmatch(unit)[1]
+		line = os.Expand(strings.ReplaceAll(line, " /", " "+t.TempDir()+"/"), func(name string) string { return variables[name] })
+		output, err := exec.CommandContext(t.Context(), "heptad", strings.Fields(line)...).CombinedOutput()
+		require.Error(t, err, name)
+		require.Contains(t, string(output), ".toml: no such file", name)
+		require.Equal(t, name != "heptad-sync@.service", strings.Contains(unit, "ExecReload="), name)
+	}
+}
+
 // The Go runtime reports a panic and an exhausted heap with status 2, and the kernel's OOM killer sends SIGKILL.
 func TestUnitsRestartAfterEveryFailure(t *testing.T) {
-	for _, name := range []string{"heptad-replica.service", "heptad-issuer.service", "heptad-gateway.service"} {
+	for _, name := range listUnits(t) {
 		settings := regexp.MustCompile(`(?m)^(Restart|RestartPreventExitStatus|SuccessExitStatus|StartLimitIntervalSec)=.*`).FindAllString(readRepositoryFile(t, "deploy/"+name), -1)
 		require.ElementsMatch(t, []string{"Restart=on-failure", "StartLimitIntervalSec=0"}, settings, name)
 	}
