@@ -37,7 +37,11 @@ that it sends to the other founding companies.`,
 	addRequiredFlag(command, &options.PeerAddress, "peer-address", "`HOST:PORT` at which the other replicas reach the replica")
 	addRequiredFlag(command, &options.IssuerAddress, "issuer-address", "`HOST:PORT` at which this company reaches its issuer")
 	rotationInterval := command.Flags().Duration("rotation-interval", devcluster.DefaultRotationInterval, "how often each replica replaces its keys; the same for all companies")
-	return setOfflineAction(command, func(arguments []string) (string, error) {
+	encryption := addEncryptionFlags(command)
+	return setOfflineAction(command, func(arguments []string) (_ string, err error) {
+		if options.KeyEncrypter, err = encryption.buildEncrypter(); err != nil {
+			return "", err
+		}
 		options.Name, options.Parameters = arguments[0], membership.NewParameters(*rotationInterval)
 		message := fmt.Sprintf("Created %s. Send %s to the other companies, run `heptad company assemble` and `sign`, then move %s to offline storage.",
 			options.Name, filepath.Join(directory, provisioning.DescriptionFile), filepath.Join(directory, provisioning.OfflineDirectory))

@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/backup"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/config/keyfile"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
@@ -25,7 +26,7 @@ const maxKeyFileBytes = 1 << 20
 func newCompanyKeyCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newEnterCommand(), newCreateRootCommand(), newCreateOperatorCommand(), newCreateGatewayCommand(),
-		newSignWorkloadAuthorityCommand(), newRevokeCertificateCommand(),
+		newEncryptKeysCommand(), newDecryptKeysCommand(), newSignWorkloadAuthorityCommand(), newRevokeCertificateCommand(),
 		newRevokeIssuedBeforeCommand(), newReplaceWrappingKeyCommand(), newPublishKeysCommand(), newRewrapCommand(),
 	}
 }
@@ -73,9 +74,14 @@ keys have names of their own. Keep the earlier ones, which open the existing dat
 	var directory, outputDirectory string
 	addRequiredFlag(command, &directory, "dir", "the `DIR` of your company")
 	addOutputFlag(command, &outputDirectory, "output `DIR`; must not exist")
+	encryption := addEncryptionFlags(command)
 	return setOfflineAction(command, func([]string) (string, error) {
+		encrypter, err := encryption.buildEncrypter()
+		if err != nil {
+			return "", err
+		}
 		message := fmt.Sprintf("Created a root. Send %s to the other companies.", filepath.Join(outputDirectory, provisioning.DescriptionFile))
-		return message, provisioning.CreateRoot(directory, outputDirectory, time.Now())
+		return message, provisioning.CreateRoot(directory, outputDirectory, encrypter, time.Now())
 	})
 }
 
@@ -241,6 +247,9 @@ Without it, it restores the access of a grantee that lost its own. It can be rep
 			recoveryKey, err = call.readInput(*recoveryPath, maxKeyFileBytes)
 		} else if *recoveryPath != "" {
 			recoveryKey, err = config.ReadKeyFiles(*recoveryPath)
+		}
+		if err == nil && keyfile.IsEncrypted(recoveryKey) {
+			recoveryKey, _, err = provisioning.GetKeyDecrypter().DecryptKeys(*recoveryPath, recoveryKey)
 		}
 		if err != nil {
 			return classifyProvisioningError(err)

@@ -21,7 +21,7 @@ func TestReturnWithNewRootKeepsListedAddresses(t *testing.T) {
 		Name: "org1", TrustDomain: "org1.example", ClientAddress: "created.example:1", PeerAddress: "created.example:2", IssuerAddress: "localhost:3",
 		Parameters: membership.NewParameters(time.Hour),
 	}, time.Now()))
-	require.NoError(t, provisioning.CreateRoot(createdDirectory, newRootDirectory, time.Now()))
+	require.NoError(t, provisioning.CreateRoot(createdDirectory, newRootDirectory, nil, time.Now()))
 	members := []client.Member{{Company: "org1", RootDigest: "another", ClientAddress: "listed.example:1", PeerAddress: "listed.example:2"}}
 	for directory, expectedHost := range map[string]string{newRootDirectory: "listed.example", createdDirectory: "created.example"} {
 		description, err := os.ReadFile(filepath.Join(directory, provisioning.DescriptionFile))

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -153,6 +154,9 @@ type Issuer struct {
 	// AuthorityFile holds the key pair of the issuer's CA.
 	AuthorityFile   string `toml:"authority_file"`
 	WrappingKeyFile string `toml:"wrapping_key_file"`
+	// KeyPassphraseFile and KeyDecryptCommand open the encrypted keys in those two files.
+	KeyPassphraseFile string   `toml:"key_passphrase_file,omitempty"`
+	KeyDecryptCommand []string `toml:"key_decrypt_command,omitempty"`
 	// EnrollmentCertificateFile holds the chain of the one enrollment credential that is accepted.
 	// Replacing it revokes the previous one, also while the cluster is down.
 	EnrollmentCertificateFile   string   `toml:"enrollment_certificate_file"`
@@ -187,6 +191,10 @@ func (i *Issuer) validate(fields *validator) {
 	fields.requireAddress("listen_address", i.ListenAddress)
 	fields.resolvePath("authority_file", &i.AuthorityFile)
 	fields.resolvePath("wrapping_key_file", &i.WrappingKeyFile)
+	fields.resolveOptionalPath(&i.KeyPassphraseFile)
+	if len(i.KeyDecryptCommand) > 0 && strings.Contains(i.KeyDecryptCommand[0], "/") {
+		fields.resolvePath("key_decrypt_command", &i.KeyDecryptCommand[0])
+	}
 	fields.resolvePath("enrollment_certificate_file", &i.EnrollmentCertificateFile)
 	fields.requireCertificateLifetime("workload_certificate_lifetime", i.WorkloadCertificateLifetime)
 	fields.requireCertificateLifetime("operator_certificate_lifetime", i.OperatorCertificateLifetime)

@@ -124,17 +124,6 @@ func LoadCredential(path string) (membership.Credential, error) {
 	return membership.NewCredential(pair)
 }
 
-// LoadAuthority reads the key pair of a root or of an issuer's CA.
-func LoadAuthority(path string) (*pki.Authority, error) {
-	return LoadFile(path, func(content []byte) (*pki.Authority, error) {
-		pair, err := pki.DecodeKeyPair(content)
-		if err != nil {
-			return nil, err
-		}
-		return pki.NewAuthority(pair)
-	})
-}
-
 // SaveKeyPair writes a key pair that only the owner can read.
 func SaveKeyPair(path string, pair pki.KeyPair) error {
 	encoded, err := pair.Encode()

@@ -149,7 +149,7 @@ func TestReleasedConfigurationAndCredentialsLoad(t *testing.T) {
 		require.NoError(t, err)
 		_, err = config.LoadFile(f.buildPath("org1", provisioning.DescriptionFile), config.ParseDescription)
 		require.NoError(t, err)
-		_, err = config.LoadAuthority(f.buildPath("org1", provisioning.RootFile))
+		_, err = provisioning.GetKeyDecrypter().LoadAuthority(f.buildPath("org1", provisioning.RootFile))
 		require.NoError(t, err)
 		requireCredential := func(path string, role pki.Role) {
 			credential, err := config.LoadCredential(path)

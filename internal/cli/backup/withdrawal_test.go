@@ -128,7 +128,7 @@ func TestRestoreKeepsReplacedWrappingKeyOfRemovedCompany(t *testing.T) {
 func TestRestoreKeepsNewRootThatThiefRevoked(t *testing.T) {
 	c := newTestCluster(t)
 	outputDirectory := filepath.Join(t.TempDir(), "root")
-	require.NoError(t, provisioning.CreateRoot(c.getPath(lastMember), outputDirectory, c.now))
+	require.NoError(t, provisioning.CreateRoot(c.getPath(lastMember), outputDirectory, nil, c.now))
 	description := c.loadDescription(filepath.Join(outputDirectory, provisioning.DescriptionFile))
 	change := &wire.ClusterChange{Kind: &wire.ClusterChange_ReplaceRoot{ReplaceRoot: &wire.CompanyEntry{
 		Member: description.Member, IssuerWrappingKey: description.Keys.IssuerWrappingKey, RecoveryWrappingKey: description.Keys.RecoveryWrappingKey,

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/config/keyfile"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
@@ -47,6 +48,8 @@ type CompanyOptions struct {
 	ReplicaMonitoring, IssuerMonitoring config.Monitoring
 	// Parameters must be the same for all companies; see membership.NewParameters.
 	Parameters *wire.Parameters
+	// KeyEncrypter, unless nil, encrypts the root, the CA and the wrapping keys before they reach the disk.
+	KeyEncrypter *keyfile.Encrypter
 }
 
 // CheckMemberAddresses refuses addresses that must not enter a member list, whose correction needs a quorum.
@@ -145,7 +148,7 @@ func (b *companyBuilder) writeFiles() (err error) {
 		return err
 	}
 	return errors.Join(
-		config.SaveKeyPair(b.getPath(RootFile), b.root.GetKeyPair()),
+		b.saveAuthority(RootFile, b.root),
 		b.writeConfigurations(),
 		b.writeDescription(keys),
 	)
@@ -156,7 +159,7 @@ func (b *companyBuilder) writeFiles() (err error) {
 // read them at their next start. The previous CA and operator stay valid until they are revoked.
 // It also replaces the wrapping key, which whoever has the previous CA's key has too.
 func ReissueCredentials(directory, rootPath string, now time.Time) error {
-	builder, _, err := openCompany(directory, rootPath, now)
+	builder, _, err := openCompanyForNewKeys(directory, rootPath, now)
 	if err == nil {
 		err = ReplaceWrappingKey(directory, rootPath, now)
 	}
@@ -172,7 +175,7 @@ func openCompany(directory, rootPath string, now time.Time) (*companyBuilder, *w
 	if err != nil {
 		return nil, nil, err
 	}
-	root, err := config.LoadAuthority(rootPath)
+	root, err := GetKeyDecrypter().LoadAuthority(rootPath)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -181,6 +184,15 @@ func openCompany(directory, rootPath string, now time.Time) (*companyBuilder, *w
 	}
 	builder := &companyBuilder{directory: directory, now: now, root: root}
 	return builder, description, os.MkdirAll(builder.getPath(keyDirectory), config.PrivateDirectoryMode) // All keys may be lost.
+}
+
+// openCompanyForNewKeys is openCompany for a command that replaces the issuer's keys.
+func openCompanyForNewKeys(directory, rootPath string, now time.Time) (*companyBuilder, *wire.CompanyDescription, error) {
+	builder, description, err := openCompany(directory, rootPath, now)
+	if err == nil {
+		err = builder.inheritEncryption()
+	}
+	return builder, description, err
 }
 
 // createCredentials signs with the root, so that the operator can still act after revoking the
@@ -193,7 +205,7 @@ func (b *companyBuilder) createCredentials() (*pki.Authority, error) {
 		return nil, err
 	}
 	return issuer, errors.Join(
-		config.SaveKeyPair(b.getPath(IssuerAuthorityFile), issuer.GetKeyPair()),
+		b.saveAuthority(IssuerAuthorityFile, issuer),
 		config.SaveKeyPair(b.getPath(OperatorFile), operator),
 		config.SaveKeyPair(b.getPath(EnrollmentFile), enrollment),
 		config.ReplaceFile(b.getPath(EnrollmentCertificateFile), pki.EncodeChain(enrollment.Chain), config.PublicFileMode),
@@ -228,7 +240,7 @@ func (b *companyBuilder) createWrappingKey(role pki.Role, fileName string) (*wir
 	if b.isNewRoot {
 		content = key.EncodeForNewRoot()
 	}
-	if err := config.WriteFile(b.getPath(fileName), content, config.PrivateFileMode); err != nil {
+	if err := config.WriteFile(b.getPath(fileName), b.options.KeyEncrypter.EncryptKeys(content), config.PrivateFileMode); err != nil {
 		return nil, err
 	}
 	return b.certifyWrappingKey(role, key.GetPublicKey())

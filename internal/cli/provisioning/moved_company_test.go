@@ -23,7 +23,7 @@ func TestDescriptionOfNewRootHasListedAddresses(t *testing.T) {
 	directory := filepath.Dir(descriptionPaths[0])
 	require.NoError(t, config.SaveTrust(filepath.Join(directory, TrustFile), config.NewTrust(genesis, members)))
 
-	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
+	require.NoError(t, CreateRoot(directory, outputDirectory, nil, time.Now()))
 	description, err := LoadDescription(filepath.Join(outputDirectory, DescriptionFile))
 	require.NoError(t, err)
 	require.Equal(t, moved.ClientAddress, description.Member.ClientAddress)

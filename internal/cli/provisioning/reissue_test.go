@@ -31,7 +31,7 @@ func TestReissueReplacesWrappingKeyAndKeepsThePrevious(t *testing.T) {
 
 func TestNewRootBringsNewWrappingKeyBesideThePrevious(t *testing.T) {
 	directory, outputDirectory := filepath.Dir(createCompanies(t)[0]), filepath.Join(t.TempDir(), "new")
-	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
+	require.NoError(t, CreateRoot(directory, outputDirectory, nil, time.Now()))
 	description, err := LoadDescription(filepath.Join(outputDirectory, DescriptionFile))
 	require.NoError(t, err)
 	keyPath := filepath.Join(outputDirectory, IssuerWrappingKeyFile)
@@ -60,7 +60,7 @@ func isCurrent(t *testing.T, keys envelope.PrivateWrappingKeys, publicKey []byte
 
 func TestWrappingKeyOfNewRootIsCurrentUntilItIsReplaced(t *testing.T) {
 	directory, outputDirectory := filepath.Dir(createCompanies(t)[0]), filepath.Join(t.TempDir(), "new")
-	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
+	require.NoError(t, CreateRoot(directory, outputDirectory, nil, time.Now()))
 	require.NoError(t, os.Link(filepath.Join(directory, IssuerWrappingKeyFile), filepath.Join(outputDirectory, IssuerWrappingKeyFile)))
 	keys := loadIssuerWrappingKeys(t, outputDirectory)
 	publicKey := keys[1].GetPublicKey()

@@ -14,7 +14,7 @@ import (
 // publication revokes them. It precedes ReissueCredentials, which overwrites them. It returns the files
 // from which it could read no certificate.
 func ScheduleRevocations(directory, rootPath string, now time.Time) (unreadablePaths []string, err error) {
-	builder, description, err := openCompany(directory, rootPath, now)
+	builder, description, err := openCompanyForNewKeys(directory, rootPath, now)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/config/keyfile"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
@@ -20,12 +21,16 @@ import (
 // CreateRoot writes to outputDirectory, which must not exist, the files of the company in directory that
 // depend on its root: a new root, new wrapping keys and credentials, and their description.
 // They replace the company's files once q companies have approved.
-func CreateRoot(directory, outputDirectory string, now time.Time) error {
+func CreateRoot(directory, outputDirectory string, encrypter *keyfile.Encrypter, now time.Time) error {
 	description, err := LoadDescription(filepath.Join(directory, DescriptionFile))
 	if err != nil {
 		return err
 	}
-	builder := &companyBuilder{directory: outputDirectory, now: now, isNewRoot: true}
+	if encrypter == nil && hasEncryptedIssuerKey(directory) {
+		return fmt.Errorf("%w: the keys in %s are encrypted, so the new ones need --ask-passphrase, --passphrase-file or --encrypt-command",
+			ErrInvalidOptions, directory)
+	}
+	builder := &companyBuilder{directory: outputDirectory, now: now, isNewRoot: true, options: CompanyOptions{KeyEncrypter: encrypter}}
 	for _, name := range []string{"", keyDirectory, OfflineDirectory} {
 		if err := os.Mkdir(builder.getPath(name), config.PrivateDirectoryMode); err != nil {
 			return err
@@ -56,13 +61,13 @@ func CreateRoot(directory, outputDirectory string, now time.Time) error {
 	if keys.RecoveryWrappingKey, err = builder.createWrappingKey(pki.RoleRecovery, recoveryKeyPrefix+suffix); err != nil {
 		return err
 	}
-	return errors.Join(config.SaveKeyPair(builder.getPath(RootFile), builder.root.GetKeyPair()), config.SaveDescription(builder.getPath(DescriptionFile), description))
+	return errors.Join(builder.saveAuthority(RootFile, builder.root), config.SaveDescription(builder.getPath(DescriptionFile), description))
 }
 
 // ReplaceWrappingKey gives the issuer in directory a new wrapping key, and puts it in the company's
 // description. The earlier keys, unless they are lost, stay in the key file behind the new one.
 func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
-	builder, description, err := openCompany(directory, rootPath, now)
+	builder, description, err := openCompanyForNewKeys(directory, rootPath, now)
 	if err != nil {
 		return err
 	}
@@ -83,7 +88,7 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 	for _, earlier := range earlierKeys {
 		content = append(content, earlier.EncodeAsReplaced()...)
 	}
-	if err := config.ReplaceFile(keyPath, content, config.PrivateFileMode); err != nil {
+	if err := config.ReplaceFile(keyPath, builder.options.KeyEncrypter.EncryptKeys(content), config.PrivateFileMode); err != nil {
 		return err
 	}
 	// Only now does keyPath hold the intact keys of these files.
@@ -109,8 +114,12 @@ func loadEarlierWrappingKeys(keyPath string, now time.Time) (keys envelope.Priva
 		} else if err != nil {
 			return nil, nil, err
 		}
-		concatenation = append(append(concatenation, '\n'), content...)
-		if _, decodeErr := envelope.DecodePrivateWrappingKeys(content); decodeErr != nil {
+		plaintext, _, err := GetKeyDecrypter().DecryptKeys(path, content)
+		if err != nil { // A wrong passphrase looks like damage, and must not discard a key.
+			return nil, nil, err
+		}
+		concatenation = append(append(concatenation, '\n'), plaintext...)
+		if _, decodeErr := envelope.DecodePrivateWrappingKeys(plaintext); decodeErr != nil {
 			copyPath := path + ".damaged-" + now.UTC().Format("20060102T150405.000Z")
 			if err := config.WriteFile(copyPath, content, config.PrivateFileMode); err != nil {
 				return nil, nil, err
@@ -126,7 +135,7 @@ func loadEarlierWrappingKeys(keyPath string, now time.Time) (keys envelope.Priva
 // CreateOperator writes an operator's credential to outputPath, which must not exist. The root signs
 // it, so it stays valid when the issuer's CA and every other operator are revoked.
 func CreateOperator(rootPath, name, outputPath string, now time.Time) error {
-	root, err := config.LoadAuthority(rootPath)
+	root, err := GetKeyDecrypter().LoadAuthority(rootPath)
 	if err != nil {
 		return err
 	}

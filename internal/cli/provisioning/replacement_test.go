@@ -19,7 +19,7 @@ func TestRecoveryKeysOfAllRootsHaveDistinctNames(t *testing.T) {
 	var allNames []string
 	for index, directory := range directories {
 		if index > 0 {
-			require.NoError(t, CreateRoot(directories[index-1], directory, time.Now()))
+			require.NoError(t, CreateRoot(directories[index-1], directory, nil, time.Now()))
 		}
 		names, err := fs.Glob(os.DirFS(directory), RecoveryKeyPattern)
 		require.NoError(t, err)
@@ -32,7 +32,7 @@ func TestRecoveryKeysOfAllRootsHaveDistinctNames(t *testing.T) {
 func TestRecoveryKeyFileStandsForLaterKeysToo(t *testing.T) {
 	directory, outputDirectory := t.TempDir(), filepath.Join(t.TempDir(), "root")
 	require.NoError(t, CreateCompany(directory, newOptions("org1"), time.Now()))
-	require.NoError(t, CreateRoot(directory, outputDirectory, time.Now()))
+	require.NoError(t, CreateRoot(directory, outputDirectory, nil, time.Now()))
 	requireKeyCount := func(directory string, expectedCount int) {
 		content, err := config.ReadKeyFiles(filepath.Join(directory, RecoveryKeyFile))
 		require.NoError(t, err)
@@ -53,6 +53,6 @@ func TestReissueNeedsNoKeyDirectory(t *testing.T) {
 	require.NoError(t, CreateCompany(directory, newOptions("org1"), time.Now()))
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, keyDirectory)))
 	require.NoError(t, ReissueCredentials(directory, filepath.Join(directory, RootFile), time.Now()))
-	_, err := config.LoadAuthority(filepath.Join(directory, IssuerAuthorityFile))
+	_, err := GetKeyDecrypter().LoadAuthority(filepath.Join(directory, IssuerAuthorityFile))
 	require.NoError(t, err)
 }

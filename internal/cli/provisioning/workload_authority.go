@@ -18,7 +18,7 @@ func SignWorkloadAuthority(rootPath, requestPath, outputPath string, now time.Ti
 	if lifetime <= 0 || lifetime > rootLifetime {
 		return fmt.Errorf("%w: lifetime is %s, expected more than 0 and at most %s", ErrInvalidOptions, lifetime, rootLifetime)
 	}
-	root, err := config.LoadAuthority(rootPath)
+	root, err := GetKeyDecrypter().LoadAuthority(rootPath)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/base/admission"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/config/keyfile"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
@@ -193,10 +194,11 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.member, err = config.FindCompany(s.members, settings.Company, settings.DialAddresses); err != nil {
 		return nil, err
 	}
-	if s.authority, err = config.LoadAuthority(settings.AuthorityFile); err != nil {
+	decrypter := keyfile.NewIssuerDecrypter(settings)
+	if s.authority, err = decrypter.LoadAuthority(settings.AuthorityFile); err != nil {
 		return nil, config.NewFieldError("authority_file", err)
 	}
-	if s.wrappingKeys, err = loadWrappingKeys(settings.WrappingKeyFile); err != nil {
+	if s.wrappingKeys, err = loadWrappingKeys(decrypter, settings.WrappingKeyFile); err != nil {
 		return nil, config.NewFieldError("wrapping_key_file", err)
 	}
 	s.checkWrappingKeyOffline(genesis)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/config/keyfile"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
@@ -114,8 +115,11 @@ func (s *service) pollWrappingKey(ctx context.Context) {
 	}
 }
 
-func loadWrappingKeys(path string) (envelope.PrivateWrappingKeys, error) {
+func loadWrappingKeys(decrypter *keyfile.Decrypter, path string) (envelope.PrivateWrappingKeys, error) {
 	content, err := config.ReadKeyFiles(path)
+	if err == nil {
+		content, _, err = decrypter.DecryptKeys(path, content)
+	}
 	if err != nil {
 		return nil, err
 	}

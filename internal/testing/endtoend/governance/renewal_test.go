@@ -49,7 +49,7 @@ func testRenewalsEndWithTheirOrigin(c *cluster) {
 		require.NoError(t, config.SaveKeyPair(path, pair))
 		c.RequireCommand(member, "company", "revoke-certificate", path)
 	}
-	stolenAuthority, err := config.LoadAuthority(c.getPath(member, provisioning.IssuerAuthorityFile))
+	stolenAuthority, err := provisioning.GetKeyDecrypter().LoadAuthority(c.getPath(member, provisioning.IssuerAuthorityFile))
 	require.NoError(t, err)
 	mintOperator := func(name string) pki.KeyPair {
 		pair, err := stolenAuthority.IssueKeyPair(pki.RoleOperator, name, signature.GenerateKey(rand.Reader), pki.NewValidity(time.Now(), time.Hour, time.Minute))
