@@ -14,6 +14,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/server/reload"
 	"github.com/rivenmoor/heptad/internal/server/rotator"
 )
 
@@ -30,6 +31,10 @@ Run several rotators with the same file for availability. They coordinate throug
 	}
 	command.AddCommand(newRotatorRotateCommand(), newRotatorStatusCommand())
 	return newServerCommand(config.LoadRotator, func(ctx context.Context, settings *config.Rotator, logger *slog.Logger) error {
+		reload.SetHandler(ctx, func(next *config.Rotator) error { // The client configuration may be what has changed.
+			_, err := config.LoadClient(next.ClientConfig)
+			return cmp.Or(err, reload.ErrRestartRequired)
+		})
 		call := &invocation{command: command, configPath: settings.ClientConfig, timeout: defaultTimeout, retriesFirstLogin: true}
 		return rotator.Serve(settings, logger, func(run func(context.Context, *client.Session) error) error {
 			return call.runLongSession(ctx, func(ctx context.Context, session *client.Session, _ *invocation) error { return run(ctx, session) })

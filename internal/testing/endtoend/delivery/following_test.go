@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -60,6 +61,11 @@ func (f *fixture) testUnavailableDataKey(t *testing.T) {
 		f.putValue(t, prefix+name, "one")
 	}
 	directory, onceDirectory := t.TempDir(), t.TempDir()
+	f.requireStatus(t, 2, "sync", "--once", prefix, onceDirectory, "--mode", "0666")
+	f.requireStatus(t, 0, "sync", "--once", prefix, onceDirectory, "--mode", "440", "--group", strconv.Itoa(os.Getegid()))
+	info, statErr := os.Stat(filepath.Join(onceDirectory, "changed"))
+	require.NoError(t, statErr)
+	require.EqualValues(t, 0o440, info.Mode())
 	f.requireStatus(t, 0, "sync", "--once", prefix, onceDirectory)
 	sync := f.startProcess(t, "sync", prefix, directory, "--timeout", "2s")
 	server := f.startProcess(t, "exec", "--trust-writers", prefix, "--restart", "--restart-jitter", "0", "--", "sh", "-c", `echo "started $changed $purged."; exec sleep 600`)

@@ -85,6 +85,7 @@ func TestChart(t *testing.T) {
 
 	t.Run("ProcessesAreUnprivileged", f.testProcessesAreUnprivileged)
 	t.Run("ReplicaVotesAndRotatorPublishes", f.testReplicaVotesAndRotatorPublishes)
+	t.Run("Hangup", f.testHangup)
 	t.Run("SecondSite", f.testSecondSite)
 	t.Run("AgentService", f.testAgentService)
 	t.Run("CSIVolume", f.testCSIVolume)
@@ -194,6 +195,17 @@ func (f *fixture) testReplicaVotesAndRotatorPublishes(t *testing.T) {
 		_, err := operator.Get(endtoend.NewContext(t), rotatedKey)
 		return err
 	})
+}
+
+// testHangup moves each server's probes to another port. The CSI provider can by then no longer create its socket.
+func (f *fixture) testHangup(t *testing.T) {
+	for _, component := range []string{"rotator", "csi-provider"} {
+		p := f.pods["heptad-"+component+"-0"]
+		delete(f.addresses, p.name+":7403")
+		p.prepareContainer(t, p.Spec.Containers[0])
+		require.NoError(t, p.process.Signal(syscall.SIGHUP))
+		p.waitUntilReady(t)
+	}
 }
 
 func (f *fixture) testSecondSite(t *testing.T) {
