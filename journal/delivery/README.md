@@ -37,3 +37,4 @@
 | [0747-import-spent-its-own-quota](0747-import-spent-its-own-quota.md) | `kv import` spent a low request quota itself |
 | [0850-exact-imports](0850-exact-imports.md) | An import is exact and complete, or fails |
 | [0852-safe-delivery-defaults](0852-safe-delivery-defaults.md) | Variable names, denials and partial quotas |
+| [1091-csi-provider](1091-csi-provider.md) | The CSI provider |

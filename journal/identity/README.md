@@ -53,3 +53,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [0863-unknown-origins-fail-closed](0863-unknown-origins-fail-closed.md) | Unknown origins fail closed |
 | [0951-new-hosts](0951-new-hosts.md) | What a new host costs |
 | [1061-people-and-groups](1061-people-and-groups.md) | People log in as workloads with groups, under escaped names |
+| [1093-keys-at-rest](1093-keys-at-rest.md) | Keys at rest |

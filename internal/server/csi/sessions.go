@@ -1,6 +1,7 @@
 package csi
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -38,8 +39,8 @@ func (p *provider) runWithSession(ctx context.Context, v volume, run func(*clien
 		p.sessions.Remove(key)
 	}
 	session, err := p.host.LogIn(ctx, client.LoginConfig{
-		Company: p.settings.Company, IssuerAddress: p.settings.IssuerAddress.String(), Role: v.role, IsRenewalDisabled: true,
-		GetJWT: func() (string, error) { return v.token.JWT, nil },
+		Company: p.settings.Company, IssuerAddress: p.settings.IssuerAddress.String(), IsRenewalDisabled: true,
+		Role: cmp.Or(v.role, p.settings.JWTRole), GetJWT: func() (string, error) { return v.token.JWT, nil },
 	})
 	if err != nil {
 		return err
