@@ -70,7 +70,8 @@ func TestUnitsHaveValidCommandLines(t *testing.T) {
 			variables[match[1]] = match[2]
 		}
 		line := regexp.MustCompile(`(?m)^ExecStart=/usr/local/bin/heptad(.*)`).FindStringSubmatch(unit)[1]
-		line = os.Expand(strings.ReplaceAll(line, " /", " "+t.TempDir()+"/"), func(name string) string { return variables[name] })
+		line = strings.NewReplacer(" /", " "+t.TempDir()+"/", "%i", "0").Replace(line)
+		line = os.Expand(line, func(name string) string { return variables[name] })
 		output, err := exec.CommandContext(t.Context(), "heptad", strings.Fields(line)...).CombinedOutput()
 		require.Error(t, err, name)
 		require.Contains(t, string(output), ".toml: no such file", name)
