@@ -36,6 +36,8 @@ func (f *fixture) testJWTLogin(t *testing.T) {
 		runVault("kv", "put", "secret/api/"+method, "value=written")
 		endtoend.RequireValue(t, f.session, "org1/secret/api/"+method, []byte("written"))
 		require.Contains(t, runVault("kv", "list", "secret/"), "api/")
+		require.Contains(t, runVault("token", "capabilities", "secret/data/api/database"), "create, delete, patch, read, update")
+		require.Contains(t, runVault("token", "capabilities", "org2/data/default/key"), "deny")
 	}
 	output, err := newCommand(t, anonymous, "vault", "write", "auth/jwt/login", "role=api", "jwt="+f.provider.SignToken(map[string]any{"repository": "api", "aud": "other"})).CombinedOutput()
 	require.Error(t, err)

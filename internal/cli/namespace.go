@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
 const spiffePrefix = "spiffe://"
@@ -47,15 +46,11 @@ func newNamespaceCommand() *cobra.Command {
 
 // expandIdentity turns COMPANY and COMPANY/PATH into a SPIFFE ID or prefix, and returns a SPIFFE ID as it is.
 func expandIdentity(session *client.Session, identity string) (string, error) {
-	if strings.HasPrefix(identity, spiffePrefix) {
-		return identity, nil
-	}
-	company, path, _ := strings.Cut(identity, "/")
-	trustDomain, err := session.GetClient().GetTrust().GetTrustDomain(company)
+	id, err := listCompanies(session).ExpandGrantee(identity)
 	if err != nil {
 		return "", newUsageError("identity %q: %w", identity, err)
 	}
-	return spiffePrefix + trustDomain + "/" + pki.EscapeName(path), nil
+	return id, nil
 }
 
 func newCreateNamespaceCommand() *cobra.Command {

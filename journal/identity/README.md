@@ -54,3 +54,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [0951-new-hosts](0951-new-hosts.md) | What a new host costs |
 | [1061-people-and-groups](1061-people-and-groups.md) | People log in as workloads with groups, under escaped names |
 | [1093-keys-at-rest](1093-keys-at-rest.md) | Keys at rest |
+| [1063-access-files](1063-access-files.md) | The access file: flat grants, checked in full before any write |

@@ -63,6 +63,7 @@ var tokenRoutes = map[string]methodTable{
 	"auth/token/lookup-self": {http.MethodGet: lookUpToken, http.MethodPut: lookUpToken},
 	"auth/token/renew-self":  {http.MethodPut: renewToken},
 	revokeSelfPath:           {http.MethodPut: revokeToken},
+	capabilitiesPath:         {http.MethodPut: getOwnCapabilities},
 	"auth/token/create":      {http.MethodPut: createToken},
 }
 
@@ -139,7 +140,7 @@ func (c *call) dispatchRequest() error {
 			return newStatusError(http.StatusUnsupportedMediaType, "PATCH requires Content-Type of %s, provided %.80s", mergePatchType, mediaType)
 		}
 	}
-	isSystemPath := strings.HasPrefix(path, "sys/")
+	isLocalPath := strings.HasPrefix(path, "sys/") && path != capabilitiesPath
 	runHandler := func() error {
 		if method == http.MethodPut || method == http.MethodPatch {
 			if err := c.parseBody(maxBodyBytes); err != nil {
@@ -149,7 +150,7 @@ func (c *call) dispatchRequest() error {
 		protectConnection(request.Context()) // Only after parseBody, which a caller without a token can block.
 		c.restartTimeout()
 		defer func() { c.cancel() }()
-		if c.token != nil && !isSystemPath && path != revokeSelfPath { // Those routes work without a quorum.
+		if c.token != nil && !isLocalPath && path != revokeSelfPath { // Those routes work without a quorum.
 			if err := c.agent.checkLineage(c.ctx, c.token); err != nil {
 				return err
 			}
@@ -157,7 +158,7 @@ func (c *call) dispatchRequest() error {
 		return handler(c)
 	}
 	// The mount routes read nothing, and Vault Agent assumes KV version 1 for good after one failed preflight.
-	if c.token == nil || isSystemPath {
+	if c.token == nil || isLocalPath {
 		defer unprotectConnection(request.Context())
 		return runHandler()
 	}

@@ -1,0 +1,107 @@
+package accessfile
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Plan is the difference between a file and the cluster.
+type Plan struct {
+	CreatedNamespaces []string             `json:"created_namespaces,omitempty"`
+	AddedGrants       []client.ScopedGrant `json:"added_grants,omitempty"`
+	ChangedGrants     []GrantChange        `json:"changed_grants,omitempty"`
+	RemovedGrants     []client.ScopedGrant `json:"removed_grants,omitempty"`
+	// KeptGrants are those in the cluster that the file omits and the plan does not remove.
+	KeptGrants []client.ScopedGrant `json:"kept_grants,omitempty"`
+	// ExpiredGrants are those in the file whose expiry time has passed.
+	ExpiredGrants []client.ScopedGrant `json:"expired_grants,omitempty"`
+}
+
+// GrantChange replaces a grant's permission or expiry time.
+type GrantChange struct {
+	client.ScopedGrant
+	Previous client.Grant `json:"previous"`
+}
+
+// BuildPlan returns what makes current match the file at now. A grant that has expired in the file is removed, and one
+// that the file omits only with removesOmitted. Each error names a line of the file.
+func (f *File) BuildPlan(current Access, removesOmitted bool, now time.Time) (*Plan, error) {
+	plan, hasNamespace := &Plan{}, map[string]bool{"": true}
+	for _, namespace := range current.Namespaces {
+		hasNamespace[namespace] = true
+	}
+	for _, namespace := range f.Namespaces {
+		if !hasNamespace[namespace] {
+			plan.CreatedNamespaces = append(plan.CreatedNamespaces, namespace)
+		}
+		hasNamespace[namespace] = true
+	}
+	currentByID := make(map[grantID]client.ScopedGrant, len(current.Grants))
+	for _, grant := range current.Grants {
+		currentByID[getGrantID(grant)] = grant
+		switch _, isInFile := f.grantLines[getGrantID(grant)]; {
+		case isInFile:
+		case removesOmitted:
+			plan.RemovedGrants = append(plan.RemovedGrants, grant)
+		default:
+			plan.KeptGrants = append(plan.KeptGrants, grant)
+		}
+	}
+	for _, grant := range f.Grants {
+		switch previous, isPresent := currentByID[getGrantID(grant)]; {
+		case !grant.ExpiryTime.IsZero() && !grant.ExpiryTime.After(now):
+			plan.ExpiredGrants = append(plan.ExpiredGrants, grant)
+			if isPresent {
+				plan.RemovedGrants = append(plan.RemovedGrants, previous)
+			}
+		case !isPresent:
+			plan.AddedGrants = append(plan.AddedGrants, grant)
+		case previous.Permission != grant.Permission || !previous.ExpiryTime.Equal(grant.ExpiryTime):
+			plan.ChangedGrants = append(plan.ChangedGrants, GrantChange{ScopedGrant: grant, Previous: previous.Grant})
+		}
+	}
+	return plan, f.checkAddedGrants(plan.AddedGrants, current.Grants, hasNamespace)
+}
+
+// checkAddedGrants finds, before any change, what the cluster would refuse after some.
+func (f *File) checkAddedGrants(added, current []client.ScopedGrant, hasNamespace map[string]bool) error {
+	var errs lineErrors
+	grantCounts := map[string]int{}
+	for _, grant := range current {
+		grantCounts[grant.Scope]++
+	}
+	for _, grant := range added {
+		line, namespace := f.grantLines[getGrantID(grant)], GetNamespace(grant.Scope)
+		company, _ := f.companies.findGranteeCompany(grant.Grantee) // Parse has checked it.
+		grantCounts[grant.Scope]++
+		switch {
+		case !hasNamespace[namespace]:
+			errs.addError(line, fmt.Errorf("the namespace %s does not exist; list it in namespaces to create it", namespace))
+		case !company.IsVoter:
+			errs.addError(line, fmt.Errorf("the grantee's company, %s, is not a voting member", company.Name))
+		case grantCounts[grant.Scope] == wire.MaxPrincipalCount+1:
+			errs.addError(line, fmt.Errorf("%s would have more than %d grants before any removal; grant it to a group or an ID prefix",
+				grant.Scope, wire.MaxPrincipalCount))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// CountChanges returns the number of namespaces and grants that the plan changes.
+func (p *Plan) CountChanges() int {
+	return len(p.CreatedNamespaces) + len(p.AddedGrants) + len(p.ChangedGrants) + len(p.RemovedGrants)
+}
+
+// BuildChange returns the plan as an argument of client.Session.ChangeAccess.
+func (p *Plan) BuildChange(batchTimeout time.Duration) client.AccessChange {
+	change := client.AccessChange{CreateNamespaces: p.CreatedNamespaces, RemoveGrants: p.RemovedGrants, BatchTimeout: batchTimeout}
+	change.SetGrants = append(change.SetGrants, p.AddedGrants...)
+	for _, changed := range p.ChangedGrants {
+		change.SetGrants = append(change.SetGrants, changed.ScopedGrant)
+	}
+	return change
+}
