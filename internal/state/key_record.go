@@ -57,6 +57,8 @@ func getDeletedVersionExpiry(version *wire.VersionRecord, hadValue bool) int64 {
 		return 0
 	case hadValue || version.IsExpired:
 		return version.Metadata.DeletionTimeNs
+	case version.HasExplicitExpiry && version.SuspendedExpiryNs == 0: // A delete followed its expiry.
+		return version.Metadata.DeletionTimeNs
 	default:
 		return version.SuspendedExpiryNs
 	}

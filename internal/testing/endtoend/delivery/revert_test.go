@@ -88,11 +88,16 @@ func (f *fixture) testRollbackToTime(t *testing.T) {
 	}
 	expiryTime := time.Now().Add(2 * time.Second)
 	f.commitOperations(t, buildPut("same", "right"), buildPut("expired", "x").WithExpiry(expiryTime), client.NewDelete(prefix+"absent"),
-		buildPut("deleted-and-expired", "x").WithExpiry(expiryTime))
+		buildPut("deleted-and-expired", "x").WithExpiry(expiryTime), buildPut("expired-and-deleted", "x").WithExpiry(expiryTime))
 	secret, err := f.session.Get(endtoend.NewContext(t), prefix+"same")
 	require.NoError(t, err)
 	f.commitOperations(t, client.NewDelete(prefix+"deleted-and-expired"))
 	time.Sleep(time.Until(expiryTime))
+	endtoend.WaitUntil(t, func() error {
+		const key = prefix + "expired-and-deleted"
+		_, err := f.session.Commit(endtoend.NewContext(t), client.NewValueCondition(key, false), client.NewDelete(key))
+		return err
+	})
 	f.commitOperations(t, client.NewDelete(prefix+"deleted"), client.NewDelete(prefix+"deleted-and-changed"),
 		client.NewDestroy(prefix+"destroyed"), client.NewUpdateMetadata(prefix+"pruned", client.MetadataUpdate{MaxVersions: new(uint32(1))}))
 	expected := map[string]string{"same": "right"}
