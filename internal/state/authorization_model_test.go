@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -121,7 +122,7 @@ func TestAuthorizationMatchesModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"": r.compareWithModel, "grant": r.addGrant, "grant and put": func(t *rapid.T) { r.addGrant(t); r.putAllKeys(t) },
 			"remove": r.removeGrant, "block": r.toggleBlock, "revoke": r.revokeIdentity, "put": r.putAllKeys,
-			"write": r.writeAsGrantee, "advance time": r.expireGrants, "delete": r.deleteScope,
+			"write": r.writeAsGrantee, "advance time": r.expireGrants, "delete": r.deleteScope, "restore": r.restoreWithWithdrawal,
 		})
 	})
 }
@@ -190,6 +191,10 @@ func (r *accessModelRun) revokeIdentity(t *rapid.T) {
 
 func (r *accessModelRun) expireGrants(*rapid.T) {
 	r.advanceTime(time.Minute)
+	r.removeExpiredModelGrants()
+}
+
+func (r *accessModelRun) removeExpiredModelGrants() {
 	maps.DeleteFunc(r.grants, func(_ modelGrantName, grant modelGrant) bool {
 		return grant.expiryNs != 0 && grant.expiryNs <= r.now.UnixNano()
 	})
@@ -268,6 +273,20 @@ func (r *accessModelRun) deleteScope(t *rapid.T) {
 		r.applyOperations(buildCreateNamespace(scope))
 		r.isScope[scope] = true
 	}
+}
+
+// restoreWithWithdrawal restores the cluster once, to a state that lacks the removal of one grant.
+func (r *accessModelRun) restoreWithWithdrawal(t *rapid.T) {
+	if r.observeBlock == nil || len(r.grants) < 3 {
+		return
+	}
+	name, statements := rapid.SampledFrom(r.listGrantNames()).Draw(t, "grant"), r.buildConfirmations()
+	withdrawal := restore.ListWithdrawals("org1", []*wire.Operation{buildScopeRemoval(name.scope, name.principal)})[0]
+	statements[0].Changes = append(statements[0].Changes, restore.CopyChange(withdrawal, wire.TrustBasis_TRUST_BASIS_ATTESTED))
+	r.observeBlock = nil
+	r.restoreAfter(time.Minute, statements)
+	delete(r.grants, name)
+	r.removeExpiredModelGrants()
 }
 
 // readAndRecord checks R4: a result never recurs with the same last change after another.

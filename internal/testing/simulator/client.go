@@ -202,6 +202,7 @@ type Write struct {
 	startSequence  uint64
 	recordedResult []byte // From the ledger.
 	onDone         func()
+	isUnmodeled    bool // Its sender checks the outcome, because the model lacks its keys.
 }
 
 // IsAbandoned implements clientcore.Owner.
@@ -299,6 +300,7 @@ type Read struct {
 	query         *wire.Query
 	startSequence uint64
 	onDone        func()
+	isUnmodeled   bool // As in Write.
 }
 
 // IsAbandoned implements clientcore.Owner.

@@ -115,7 +115,7 @@ func (s *Simulation) applyToModel(block *operation.Block, encodedResults [][]byt
 			if result.Sequence != block.Sequence || int(result.Index) != index || block.Time > write.deadline.UnixNano() {
 				s.failf(RuleExactlyOnce, "%s with deadline=%d first executed at sequence=%d index=%d time=%d with result %v", write.name, write.deadline.UnixNano(), block.Sequence, index, block.Time, result)
 			}
-			if write.transaction == nil {
+			if write.transaction == nil || write.isUnmodeled {
 				continue
 			}
 			if expectedCode := state.applyTransaction(write.transaction); result.Code != expectedCode {
@@ -158,6 +158,9 @@ func (s *Simulation) checkReceipt(write *Write) {
 func (s *Simulation) checkRead(read *Read, accepted *membership.Epoch) {
 	if epoch := s.ledger.findEpoch(accepted.Number); epoch == nil || epoch.Digest != accepted.Digest {
 		s.failf(RuleRetiredKey, "%s was accepted under a forged epoch=%d", read.name, accepted.Number)
+	}
+	if read.isUnmodeled {
+		return
 	}
 	states := s.model.states
 	firstIndex := len(states) - 1
