@@ -87,6 +87,7 @@ func (s *Session) fetchStoredKeys(ctx context.Context, keyName, namespace string
 		return err
 	}
 	scope := operation.GetDataKeyScope(keyName, namespace, answer.Result.ScopeLength)
+	s.client.dataKeys.narrowKnownScope(namespace, scope)
 	for _, stored := range answer.Result.StoredDataKeys {
 		name := issuerapi.DataKeyName{Namespace: scope, Version: stored.GetDataKey().GetVersion()}
 		id, err := buildDataKeyID(answer.Result.OriginClusterId, name)
@@ -123,6 +124,14 @@ func (c *dataKeyCache) endPrefetch(namespace string) {
 	defer c.mutex.Unlock()
 	close(c.prefetches[namespace].done)
 	delete(c.prefetches, namespace)
+}
+
+// narrowKnownScope follows a prefetch that has covered only scope, so that another scope of namespace gets one too.
+func (c *dataKeyCache) narrowKnownScope(namespace, scope string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.knownNamespaces, namespace)
+	c.markNamespace(scope)
 }
 
 // markNamespace requires c.mutex.

@@ -189,7 +189,7 @@ func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 	}
 	q.observeScopes(&access.chain)
 	if query.SelectsStoredVersions {
-		return q.readStoredWraps(&access.chain, query.IsRecovery)
+		return q.readStoredWraps(&access.chain, query)
 	}
 	scope, version := access.chain.getInnermost(), query.DataKeyVersion
 	if version == 0 {

@@ -149,3 +149,42 @@ func BenchmarkAuthorizedGet(b *testing.B) {
 		}
 	}
 }
+
+func TestStoredDataKeysIncludeThatOfTheNamedKey(t *testing.T) {
+	f := newFixture(t)
+	var expected uint64
+	for index := range 2 * wire.MaxStoredDataKeyCount {
+		if f.installDataKey(f.owner, testNamespace); index == wire.MaxStoredDataKeyCount {
+			_, expected = f.putInScope(f.owner, testKey)
+		}
+	}
+	query := &wire.CommitmentsQuery{StoredNamespace: testNamespace, StoredKey: testKey}
+	keys := f.readAsOwner(&wire.Query{Kind: &wire.Query_Commitments{Commitments: query}}).StoredDataKeys
+	require.Len(t, keys, wire.MaxStoredDataKeyCount)
+	require.Equal(t, expected, keys[len(keys)-2].DataKey.Version)
+}
+
+func TestLaterStateShowsWithdrawalsByDeletionAndEarlierExpiry(t *testing.T) {
+	f := newFixture(t)
+	const id, namespace = "spiffe://org1.example/app", "org1/team"
+	f.applyOperations(buildCreateNamespace(namespace), buildCreateScope(testScope), buildCreateScope(testKey))
+	for _, scope := range []string{namespace, testNamespace, testScope, testKey} {
+		f.applyOperations(f.buildScopeGrant(scope, id, permissionRead, time.Hour))
+	}
+	earlier, err := f.machine.GetDatabase().Acquire(mvcc.Latest)
+	require.NoError(t, err)
+	defer earlier.Release()
+	f.applyOperations(buildScopeRemoval(namespace, id), buildDeleteScope(namespace), buildScopeRemoval(testScope, id), buildDeleteScope(testScope),
+		f.buildScopeGrant(testKey, id, permissionRead, time.Minute), f.buildScopeGrant(testNamespace, id, permissionRead, 2*time.Hour))
+	later, err := f.machine.GetDatabase().Acquire(mvcc.Latest)
+	require.NoError(t, err)
+	defer later.Release()
+
+	changes, err := ListWithdrawals(earlier, later, f.getMembers())
+	require.NoError(t, err)
+	var scopes []string
+	for _, change := range changes {
+		scopes = append(scopes, change.Namespace)
+	}
+	require.Equal(t, []string{testKey, testScope, namespace}, scopes)
+}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -29,12 +30,32 @@ func (q *queryEvaluator) loadStoredDataKeys(scope *namespaceAccess) (keys []*wir
 	return keys
 }
 
+// loadDataKeysForKey is loadStoredDataKeys that includes the data key of the current value of key, unless key is empty.
+func (q *queryEvaluator) loadDataKeysForKey(chain *scopeChain, key string) []*wire.WrappedDataKey {
+	keys := q.loadStoredDataKeys(chain.getInnermost())
+	if key == "" || len(keys) < wire.MaxStoredDataKeyCount {
+		return keys
+	}
+	parsed, _ := operation.ParseKey(key) // The authorization validated it.
+	record, isStored := q.loadKeyRecord(key)
+	q.observeChange(record.ChangeSequence)
+	if !isStored {
+		q.observeChange(q.loadPurgeBucket(parsed).GetSequence())
+	}
+	used := record.GetCurrent().GetMetadata()
+	isUsed := func(stored *wire.WrappedDataKey) bool { return stored.DataKey.GetVersion() == used.GetDataKeyVersion() }
+	if hasCiphertext(record.Current) && used.ScopeLength == chain.getScopeLength() && !slices.ContainsFunc(keys, isUsed) {
+		keys[len(keys)-2].DataKey = q.loadDataKey(chain.getInnermost().name, used.DataKeyVersion)
+	}
+	return keys
+}
+
 // readStoredWraps requires that the caller has authorized the subject. A version without a wrap has none in the result.
-func (q *queryEvaluator) readStoredWraps(chain *scopeChain, isRecovery bool) *wire.QueryResult {
-	namespace, keys := chain.getInnermost().name, q.loadStoredDataKeys(chain.getInnermost())
+func (q *queryEvaluator) readStoredWraps(chain *scopeChain, query *wire.WrapsQuery) *wire.QueryResult {
+	namespace, keys := chain.getInnermost().name, q.loadDataKeysForKey(chain, query.Key)
 	for _, key := range keys {
 		var record wire.WrapsRecord
-		q.loadRecord(buildWrapsKey(namespace, key.DataKey.GetVersion(), q.getCompanyName(q.reader.Member), isRecovery), &record)
+		q.loadRecord(buildWrapsKey(namespace, key.DataKey.GetVersion(), q.getCompanyName(q.reader.Member), query.IsRecovery), &record)
 		key.Wraps = record.Wraps
 	}
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, StoredDataKeys: keys, ScopeLength: chain.getScopeLength()}
@@ -48,7 +69,7 @@ func (q *queryEvaluator) readStoredCommitments(query *wire.CommitmentsQuery) *wi
 	q.observeScopes(&access.chain)
 	return &wire.QueryResult{
 		Code: wire.Code_CODE_OK, OriginClusterId: q.getOriginID(), ScopeLength: access.chain.getScopeLength(),
-		StoredDataKeys: q.loadStoredDataKeys(access.chain.getInnermost()),
+		StoredDataKeys: q.loadDataKeysForKey(&access.chain, query.StoredKey),
 	}
 }
 
