@@ -261,14 +261,22 @@ Without it, it restores the access of a grantee that lost its own. It can be rep
 }
 
 func rewrapNamespaces(ctx context.Context, session *client.Session, call *invocation, recoveryKey []byte) error {
-	record := rewrapRecord{Namespaces: call.arguments}
-	if len(record.Namespaces) == 0 {
-		for namespace, err := range session.ListScopes(ctx, session.GetCompany()) {
+	record, outerScopes := rewrapRecord{}, call.arguments
+	if len(outerScopes) == 0 {
+		outerScopes = []string{session.GetCompany()}
+	}
+	for _, outer := range outerScopes {
+		var scopes []string
+		for scope, err := range session.ListScopes(ctx, outer) {
 			if err != nil {
 				return err
 			}
-			record.Namespaces = append(record.Namespaces, namespace)
+			scopes = append(scopes, scope)
 		}
+		if len(scopes) == 0 {
+			scopes = []string{outer} // Its rewrap returns the reason.
+		}
+		record.Namespaces = append(record.Namespaces, scopes...)
 	}
 	// One namespace that fails must not leave the others unreadable.
 	var errs []error

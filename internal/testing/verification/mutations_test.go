@@ -37,7 +37,7 @@ type detector struct {
 	packagePath, testName, expectedOutput string
 }
 
-var mutations = slices.Concat(protocolMutations, requestPathMutations, authenticationMutations)
+var mutations = slices.Concat(protocolMutations, requestPathMutations, authenticationMutations, grantMutations)
 
 var protocolMutations = []mutation{
 	{

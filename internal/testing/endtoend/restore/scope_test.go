@@ -209,6 +209,7 @@ func TestRestoreKeepsAdministratorsWithdrawalsOnScopes(t *testing.T) {
 	d.RequireCommand(0, "namespace", "grant", prefix, "org1/shortened", "--ttl", "1h", "--config", configs["lead"])
 	d.RequireCommand(0, "namespace", "revoke", "org1", "org1/removed")
 
+	d.WipeReplicas(5, 6)
 	d.restoreBackup(source)
 	d.distributeTrust(slices.Collect(maps.Values(configs))...)
 	require.Equal(t, "value", d.RequireCommand(0, "kv", "get", key, "--config", configs["kept"]))
