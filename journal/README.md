@@ -103,6 +103,7 @@ Encryption, wraps and wrapping keys.
 - [0117](data-keys/0117-recipients-and-stale-keys.md): Who gets a data key, and when a stale one may be used
 - [0372](data-keys/0372-verifiable-wraps.md): A writer could install a data key that others cannot unwrap
 - [0862](data-keys/0862-scoped-staleness-and-pruned-data-keys.md): Data key versions filled the owner's quota
+- [1040](data-keys/1040-scopes.md): A grant on a prefix or key has its own data key
 
 ## [Agent](agent/README.md)
 

@@ -19,6 +19,10 @@ import (
 // restoreBackup destroys five disks, and lets the first five companies approve.
 func (d *drill) restoreBackup(source string) {
 	d.destroyDisks()
+	d.restoreStoppedCluster(source)
+}
+
+func (d *drill) restoreStoppedCluster(source string) {
 	d.RequireCommand(0, "restore", "plan", "--dir", d.Companies[0].Directory, "--source", source, "--output", d.getPath("plan.bin"))
 	for member := range 5 {
 		d.RequireCommand(member, d.buildApproveCommand(member, source)...)

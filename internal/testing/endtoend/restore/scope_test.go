@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -175,21 +176,24 @@ func TestS6GranteeDecryptsOnlyItsPrefixOfBackup(t *testing.T) {
 	requireValues(removed, content, "pay/db 1", "pay/db 2")
 	requireValues(expiring, content, "pay/db 1", "pay/db 2", "pay/db 3")
 
-	d.RequireCommand(0, "namespace", "grant", prefix, "org3", "--ttl", "3s")
-	d.RequireCommand(0, "namespace", "grant", prefix, "org1/expiring", "--ttl", "3s")
-	d.waitUntilDenied(expiringConfig, prefix+"db")
+	d.expireGrant(prefix, "org3", d.Companies[2].ClientConfigPath)
+	d.expireGrant(prefix, "org1/expiring", expiringConfig)
 	content = putValues("4")
 	requireValues(removed, content, "pay/db 1", "pay/db 2")
 	requireValues(expiring, content, "pay/db 1", "pay/db 2", "pay/db 3")
 }
 
-func (d *drill) waitUntilDenied(configPath, key string) {
-	endtoend.WaitUntil(d.t, func() error {
-		if status := d.RunCommand(0, "kv", "get", key, "--config", configPath).ExitStatus; status != 5 {
-			return fmt.Errorf("exit status %d, expected 5", status)
+// expireGrant returns once the expiry has ended a watch of the grantee, whose configuration is at configPath.
+func (d *drill) expireGrant(prefix, grantee, configPath string) {
+	// On a loaded machine, a short lifetime can end before the grant is ordered, which is then invalid.
+	for lifetime := time.Second; ; lifetime *= 2 {
+		result := d.RunCommand(0, "namespace", "grant", prefix, grantee, "--ttl", lifetime.String())
+		if result.ExitStatus != 2 || lifetime > time.Minute {
+			require.Zero(d.t, result.ExitStatus)
+			break
 		}
-		return nil
-	})
+	}
+	require.Equal(d.t, 5, d.RunCommand(0, "kv", "watch", prefix, "--config", configPath).ExitStatus)
 }
 
 // All disks are lost, so only the issuer's journal has the administrator's withdrawals.
@@ -209,8 +213,9 @@ func TestRestoreKeepsAdministratorsWithdrawalsOnScopes(t *testing.T) {
 	d.RequireCommand(0, "namespace", "grant", prefix, "org1/shortened", "--ttl", "1h", "--config", configs["lead"])
 	d.RequireCommand(0, "namespace", "revoke", "org1", "org1/removed")
 
+	d.destroyDisks()
 	d.WipeReplicas(5, 6)
-	d.restoreBackup(source)
+	d.restoreStoppedCluster(source)
 	d.distributeTrust(slices.Collect(maps.Values(configs))...)
 	require.Equal(t, "value", d.RequireCommand(0, "kv", "get", key, "--config", configs["kept"]))
 	for _, name := range []string{"removed", "shortened"} {
