@@ -29,8 +29,9 @@ type accessDecision struct {
 // authorizeAccess decides for an identity that is known not to be revoked. name is the parsed form of path.
 func (r *recordReader) authorizeAccess(
 	identity *membership.Identity, name operation.Key, path string, required permission,
-) accessDecision {
-	decision := accessDecision{code: wire.Code_CODE_OK, chain: r.loadScopeChain(name, path)}
+) (decision accessDecision) {
+	decision.code = wire.Code_CODE_OK
+	r.loadScopeChain(&decision.chain, name, path)
 	namespace := decision.chain.scopes[0]
 	isOwner := r.isOwnerOperator(identity, name)
 	switch {
@@ -125,7 +126,7 @@ type nameParser func(name string) (operation.Key, error)
 
 func (r *recordReader) authorizeName(
 	identity *membership.Identity, parse nameParser, name string, required permission,
-) (operation.Key, accessDecision) {
+) (parsed operation.Key, access accessDecision) {
 	parsed, err := parse(name)
 	if err != nil {
 		return parsed, accessDecision{code: wire.Code_CODE_INVALID}

@@ -184,7 +184,8 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 	if len(repair.Wraps) > wire.MaxPageCount || len(repair.CompletedCompanies) > wire.MaxMemberCount {
 		return wire.Code_CODE_LIMIT_EXCEEDED
 	}
-	chain := e.loadScopeChain(name, repair.Namespace)
+	var chain scopeChain
+	e.loadScopeChain(&chain, name, repair.Namespace)
 	namespace := chain.getInnermost().getRecord()
 	author, recipients := e.getCompanyName(e.signer.Member), e.listMeteredRecipients(&chain)
 	isAdministrator := e.authorizeAccess(e.signer, name, repair.Namespace, permissionAdmin).code == wire.Code_CODE_OK

@@ -166,8 +166,8 @@ func (q *queryEvaluator) authorizeReader(parse nameParser, name string, required
 	return q.authorizeSubject(q.reader, parse, name, required)
 }
 
-func (q *queryEvaluator) authorizeSubject(subject *membership.Identity, parse nameParser, name string, required permission) (operation.Key, accessDecision) {
-	parsed, access := q.authorizeName(subject, parse, name, required)
+func (q *queryEvaluator) authorizeSubject(subject *membership.Identity, parse nameParser, name string, required permission) (parsed operation.Key, access accessDecision) {
+	parsed, access = q.authorizeName(subject, parse, name, required)
 	q.observeChange(access.lastChange)
 	if access.hasExpiringGrants {
 		q.observeExpiry(access.expiryNs)

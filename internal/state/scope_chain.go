@@ -22,12 +22,12 @@ type scopeChain struct {
 // getLengthBit returns the bit that stands for a name of this length in a set of lengths.
 func getLengthBit(length int) uint64 { return 1 << (length % 64) }
 
-// loadScopeChain takes path, a valid full name, and its parsed form.
-func (r *recordReader) loadScopeChain(parsed operation.Key, path string) (chain scopeChain) {
+// loadScopeChain fills chain, which is empty, for path, a valid full name, and its parsed form.
+func (r *recordReader) loadScopeChain(chain *scopeChain, parsed operation.Key, path string) {
 	chain.appendScope(r.loadNamespaceAccess(parsed.Namespace))
 	namespace := chain.scopes[0].getRecord()
 	if !hasScopes(namespace) || parsed.Name == "" {
-		return chain
+		return
 	}
 	length := len(parsed.Namespace) + 1
 	for range wire.MaxScopeDepth {
@@ -43,7 +43,6 @@ func (r *recordReader) loadScopeChain(parsed operation.Key, path string) (chain 
 	if namespace.KeyScopeLengths&getLengthBit(len(path)) != 0 && !strings.HasSuffix(path, "/") {
 		chain.appendScope(r.loadNamespaceAccess(path))
 	}
-	return chain
 }
 
 // hasScopes reports whether there can be a scope inside that of record.
