@@ -86,5 +86,9 @@ func (r rollback) planVersion(
 	earlier, err := sendRequest(ctx, r.importer, func(ctx context.Context) (client.Secret, error) {
 		return r.importer.Session.GetVersion(ctx, current.Key, version.Version)
 	})
+	if errors.Is(err, client.ErrDenied) {
+		return planSkip("your grants do not cover version %d; one from before a prefix's first grant needs a grant on "+
+			"the namespace", version.Version), nil
+	}
 	return planPut(current, earlier), err
 }

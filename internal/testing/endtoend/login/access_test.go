@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,6 +79,7 @@ func TestAccessFileGivesEachGroupOnlyItsGrants(t *testing.T) {
 	require.JSONEq(t, `[{"scope": "org1/payments/cards/", "grantee": "spiffe://org1.example/heptad/group/cards", "permission": "read"}]`,
 		f.RequireCommand(0, "access", "list", "--json", "--grantee", "org1/ci/job", "--grantee", "org1/heptad/group/cards"))
 	f.requireRestoreIntoRecreatedNamespace()
+	f.requireRollbackSkipsVersionFromBeforeGrant()
 }
 
 func (f *accessFixture) requireMemberAccess() {
@@ -131,4 +133,17 @@ func (f *accessFixture) requireRestoreIntoRecreatedNamespace() {
 	f.RequireCommand(0, arguments...)
 	require.Equal(f.t, "card", f.RequireCommand(0, "kv", "get", "org1/payments/cards/key", "--config", f.logInMember("cards")))
 	require.Equal(f.t, "bank", f.RequireCommand(1, "kv", "get", "org1/payments/bank"))
+}
+
+func (f *accessFixture) requireRollbackSkipsVersionFromBeforeGrant() {
+	const prefix = "org1/payments/ledger/"
+	session := f.OpenSession(0)
+	endtoend.PutValue(f.t, session, prefix+"old", []byte("x"))
+	secret, err := session.Get(endtoend.NewContext(f.t), prefix+"old")
+	require.NoError(f.t, err)
+	f.requireAccess(0, "1 grants to add", "apply", formatGrant(prefix, "org1/heptad/group/ledger", "read-write"))
+	configPath := f.logInMember("ledger")
+	endtoend.PutValue(f.t, session, prefix+"new", []byte("x"))
+	result := f.RunCommand(0, "kv", "rollback", prefix, "--at", secret.CreatedAt.Format(time.RFC3339Nano), "--delete-new", "--config", configPath)
+	requireResult(f.t, result, 1, "1 skipped, 1 deleted")
 }
