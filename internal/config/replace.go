@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 )
 
 // maxLinkCount is Linux's limit on the symbolic links of one path.
@@ -93,19 +95,11 @@ func writeAtomically(path string, content []byte, mode os.FileMode, prepareFile 
 		return err
 	}
 	defer directory.Close()
-	file, temporaryName, err := CreateTemporaryFile(directory)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err = prepareFile(directory, name, file); err == nil {
-		_, err = file.Write(content)
-	}
-	if err = errors.Join(err, file.Chmod(mode), file.Sync()); err == nil {
-		err = directory.Rename(temporaryName, name)
-	}
-	if err != nil {
-		return errors.Join(err, directory.Remove(temporaryName))
-	}
-	return SyncDirectory(directory.Name())
+	return atomicfile.ReplaceFile(directory, name, func(replacement *os.File) error {
+		if err := prepareFile(directory, name, replacement); err != nil {
+			return err
+		}
+		_, err := replacement.Write(content)
+		return errors.Join(err, replacement.Chmod(mode))
+	})
 }

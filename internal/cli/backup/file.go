@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
@@ -220,7 +221,7 @@ func (f *File) VerifyChunks(ctx context.Context, progress Progress) error {
 }
 
 // writeFile verifies what it writes. The file, of mode 0600, appears only when it is complete and durable.
-func writeFile(ctx context.Context, path string, header *wire.BackupHeader, trust *config.Trust, readChunk func(index int) ([]byte, error), progress Progress) (_ Info, err error) {
+func writeFile(ctx context.Context, path string, header *wire.BackupHeader, trust *config.Trust, readChunk func(index int) ([]byte, error), progress Progress) (Info, error) {
 	f, encodedHeader := &File{}, encodeHeader(header)
 	if header.SizeVT() > maxHeaderBytes {
 		return Info{}, fmt.Errorf("%w: the header has %d bytes, limit %d", ErrInvalidBackup, header.SizeVT(), maxHeaderBytes)
@@ -233,34 +234,31 @@ func writeFile(ctx context.Context, path string, header *wire.BackupHeader, trus
 		return Info{}, err
 	}
 	defer directory.Close()
-	if f.file, _, err = config.CreateTemporaryFile(directory); err != nil {
-		return Info{}, fmt.Errorf("write %s: %w", path, err)
-	}
-	defer func() {
-		if err = errors.Join(err, f.Close()); err != nil {
-			_ = os.Remove(f.file.Name()) // It is gone if the rename has succeeded.
-		}
-	}()
-	if _, err := f.file.Write(encodedHeader); err != nil {
-		return Info{}, err
-	}
-	err = f.processChunks(ctx, progress, readChunk, func(index int, data []byte) error {
-		if err := f.manifest.VerifyChunk(index, data); err != nil {
+	err = atomicfile.ReplaceFile(directory, filepath.Base(path), func(file *os.File) error {
+		f.file = file
+		if _, err := file.Write(encodedHeader); err != nil {
 			return err
 		}
-		_, err := f.file.WriteAt(data, f.offsets[index])
-		return err
+		err := f.processChunks(ctx, progress, readChunk, func(index int, data []byte) error {
+			if err := f.manifest.VerifyChunk(index, data); err != nil {
+				return err
+			}
+			_, err := file.WriteAt(data, f.offsets[index])
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		// The sync of a large file is slow, so it precedes the check that no other process has created path.
+		return errors.Join(f.verifySummary(header, trust), file.Sync(), checkAbsent(path))
 	})
+	if f.file == nil {
+		return Info{}, fmt.Errorf("write %s: %w", path, err)
+	}
 	if err != nil {
 		return Info{}, err
 	}
-	if err := errors.Join(f.verifySummary(header, trust), f.file.Sync(), checkAbsent(path)); err != nil {
-		return Info{}, err
-	}
-	if err := os.Rename(f.file.Name(), path); err != nil {
-		return Info{}, err
-	}
-	return f.Info, config.SyncDirectory(filepath.Dir(path))
+	return f.Info, nil
 }
 
 func checkAbsent(path string) error {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 	"github.com/rivenmoor/heptad/internal/config"
 )
 
@@ -104,26 +105,15 @@ func (d *credentialDirectory) checkFile(info fs.FileInfo) error {
 // replaceFile atomically and durably replaces the entry name, never the target of a link. The new file
 // keeps the permissions that checkFile accepted.
 func (d *credentialDirectory) replaceFile(name string, content []byte) error {
-	file, temporaryName, err := config.CreateTemporaryFile(d.Root)
-	if err != nil {
+	return atomicfile.ReplaceFile(d.Root, name, func(replacement *os.File) error {
+		if previous, err := d.Stat(name); err == nil && d.checkFile(previous) == nil {
+			if err := d.copyPermissions(previous, replacement); err != nil {
+				return err
+			}
+		}
+		_, err := replacement.Write(content)
 		return err
-	}
-	defer file.Close()
-	if previous, statErr := d.Stat(name); statErr == nil && d.checkFile(previous) == nil {
-		err = d.copyPermissions(previous, file)
-	}
-	_, writeErr := file.Write(content)
-	if err = errors.Join(err, writeErr, file.Sync()); err == nil {
-		err = d.Rename(temporaryName, name)
-	}
-	if err != nil {
-		return errors.Join(err, d.Remove(temporaryName))
-	}
-	directory, err := d.Open(".")
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	})
 }
 
 // copyPermissions fails if checkFile would refuse the replacement, which a restarted agent could then not load.

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 )
 
 const (
@@ -50,19 +52,7 @@ func openSeal(fileSystem vfs.FS, directory string) (*seal, error) {
 // createSeal renames the file into place, so that a crash leaves no partial seal.
 func createSeal(fileSystem vfs.FS, directory string) (*seal, error) {
 	path := fileSystem.PathJoin(directory, sealFileName)
-	file, err := fileSystem.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	_, err = file.Write(encodeSeal(0))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return nil, err
-	}
-	parent, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(fileSystem.Rename(path+".new", path), parent.Sync(), parent.Close()); err != nil {
+	if err := diskfile.WriteFileAtomically(fileSystem, path, encodeSeal(0)); err != nil {
 		return nil, err
 	}
 	return openSeal(fileSystem, directory)

@@ -1,6 +1,6 @@
 //go:build linux || darwin
 
-package config
+package atomicfile
 
 import (
 	"os"

@@ -1,9 +1,7 @@
-package config
+package atomicfile
 
 import (
 	"crypto/rand"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,11 +10,8 @@ import (
 )
 
 func TestWriteDeletesOnlyTemporaryFilesOfKilledProcesses(t *testing.T) {
-	directoryPath := t.TempDir()
-	directory, err := os.OpenRoot(directoryPath)
-	require.NoError(t, err)
-	defer directory.Close()
-	running, runningName, err := CreateTemporaryFile(directory)
+	directory := openDirectory(t)
+	running, runningName, err := createTemporaryFile(directory)
 	require.NoError(t, err)
 	defer running.Close()
 	_, err = running.WriteString("key")
@@ -24,13 +19,13 @@ func TestWriteDeletesOnlyTemporaryFilesOfKilledProcesses(t *testing.T) {
 
 	killedName, oldEmptyName, newEmptyName, operatorName := ".heptad-"+rand.Text(), ".heptad-"+rand.Text(), ".heptad-"+rand.Text(), ".heptad-NOTES"
 	for name, content := range map[string]string{killedName: "key", oldEmptyName: "", newEmptyName: "", operatorName: "text"} {
-		require.NoError(t, directory.WriteFile(name, []byte(content), PrivateFileMode))
+		require.NoError(t, directory.WriteFile(name, []byte(content), privateFileMode))
 	}
 	for _, name := range []string{runningName, oldEmptyName, operatorName} {
 		require.NoError(t, directory.Chtimes(name, time.Time{}, time.Now().Add(-2*emptyFileLifetime)))
 	}
 	requireNamesAfterWrite := func(expectedNames ...string) {
-		require.NoError(t, WriteFile(filepath.Join(directoryPath, "output"), []byte("key"), PrivateFileMode))
+		require.NoError(t, ReplaceFile(directory, "output", writeKey))
 		listing, err := directory.Open(".")
 		require.NoError(t, err)
 		defer listing.Close()
@@ -44,11 +39,11 @@ func TestWriteDeletesOnlyTemporaryFilesOfKilledProcesses(t *testing.T) {
 }
 
 func TestConcurrentWritesKeepEachOthersTemporaryFiles(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "output")
+	directory := openDirectory(t)
 	var group errgroup.Group
 	group.SetLimit(8)
 	for range 64 {
-		group.Go(func() error { return WriteFile(path, []byte("key"), PrivateFileMode) })
+		group.Go(func() error { return ReplaceFile(directory, "output", writeKey) })
 	}
 	require.NoError(t, group.Wait())
 }

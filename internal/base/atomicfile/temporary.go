@@ -1,4 +1,4 @@
-package config
+package atomicfile
 
 import (
 	"crypto/rand"
@@ -9,6 +9,7 @@ import (
 
 const (
 	temporaryPrefix = ".heptad-"
+	privateFileMode = 0o600
 	// maxListedNameCount bounds the search in a directory that another user can fill.
 	maxListedNameCount = 1 << 16
 	// emptyFileLifetime covers the time between a temporary file's creation and its lock.
@@ -17,12 +18,12 @@ const (
 
 var temporaryNamePattern = regexp.MustCompile(`^` + regexp.QuoteMeta(temporaryPrefix) + `[A-Z2-7]{26,}$`)
 
-// CreateTemporaryFile creates a private file in directory, which the caller renames or removes before it closes it.
+// createTemporaryFile creates a private file in directory, which the caller renames or removes before it closes it.
 // If the process is killed, the next call for that directory deletes the file, which may hold a key or a backup.
-func CreateTemporaryFile(directory *os.Root) (file *os.File, name string, err error) {
+func createTemporaryFile(directory *os.Root) (file *os.File, name string, err error) {
 	removeAbandonedFiles(directory)
 	name = temporaryPrefix + rand.Text()
-	if file, err = directory.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, PrivateFileMode); err == nil {
+	if file, err = directory.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, privateFileMode); err == nil {
 		lockFile(file)
 	}
 	return file, name, err
