@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/base/generational"
 	"github.com/rivenmoor/heptad/internal/core/pacemaker"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -60,8 +61,8 @@ type requestQueue struct {
 	wasCommandBatch  bool
 	commandBatchTime time.Time
 	arrivalCount     uint64
-	// The sequence numbers of recently committed requests, in two generations.
-	committed, previousCommitted map[wire.Digest]uint64
+	// committed holds the sequence numbers of recently committed requests.
+	committed generational.Map[wire.Digest, uint64]
 }
 
 type queueEntry struct {
@@ -98,7 +99,7 @@ func (e *queueEntry) getLargeBytes() int {
 }
 
 func newRequestQueue() *requestQueue {
-	return &requestQueue{entries: map[wire.Digest]*queueEntry{}, committed: map[wire.Digest]uint64{}}
+	return &requestQueue{entries: map[wire.Digest]*queueEntry{}}
 }
 
 // addSources extends the queue to memberCount members.
@@ -122,7 +123,8 @@ func (q *requestQueue) getSource(kind sourceKind, member int) *queueSource {
 
 // getCommittedSequence returns 0 for a request that was not committed recently.
 func (q *requestQueue) getCommittedSequence(digest wire.Digest) uint64 {
-	return cmp.Or(q.committed[digest], q.previousCommitted[digest])
+	sequence, _ := q.committed.GetValue(digest)
+	return sequence
 }
 
 // admit reports whether the queue holds the request now, or has recently seen its commit.
@@ -253,11 +255,11 @@ func (q *requestQueue) markProposed(block *operation.Block) {
 }
 
 func (q *requestQueue) removeCommitted(block *operation.Block) {
-	if len(q.committed) >= committedDigestCount {
-		q.previousCommitted, q.committed = q.committed, map[wire.Digest]uint64{}
+	if q.committed.CountCurrentEntries() >= committedDigestCount {
+		q.committed.RotateGenerations()
 	}
 	for _, request := range block.Requests {
-		q.committed[request.Digest] = block.Sequence
+		q.committed.SetValue(request.Digest, block.Sequence)
 		if entry := q.entries[request.Digest]; entry != nil {
 			q.remove(entry)
 		}

@@ -47,7 +47,7 @@ func TestCacheIsBounded(t *testing.T) {
 	for index := range 10 * capacity {
 		message := fmt.Append(nil, index)
 		require.True(t, verifier.Verify(signer.GetPublicKey(), message, signer.Sign(message)))
-		require.LessOrEqual(t, len(verifier.current)+len(verifier.previous), 2*capacity)
+		require.LessOrEqual(t, verifier.validDigests.CountEntries(), 2*capacity)
 	}
 }
 

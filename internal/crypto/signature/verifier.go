@@ -9,6 +9,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
+	"github.com/rivenmoor/heptad/internal/base/generational"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -40,10 +41,9 @@ func (e *Entry) computeDigest(domain wire.Domain) wire.Digest {
 // Verifier is Verify with a bounded cache of valid signatures, keyed by public key, signature and
 // message together. It is safe for concurrent use. A nil *Verifier verifies without a cache.
 type Verifier struct {
-	mutex    sync.Mutex
-	capacity int
-	// The cache evicts a whole generation at a time, which needs no pointer per entry.
-	current, previous map[wire.Digest]struct{}
+	mutex        sync.Mutex
+	capacity     int
+	validDigests generational.Map[wire.Digest, struct{}]
 
 	expandedKeys *cache.Verifier
 	// The writes of one block wait for the same signatures at the same time. A lock, chosen by the
@@ -54,7 +54,7 @@ type Verifier struct {
 // NewVerifier returns a Verifier that remembers between capacity and 2*capacity signatures.
 func NewVerifier(capacity int) *Verifier {
 	return &Verifier{
-		capacity: capacity, current: map[wire.Digest]struct{}{}, previous: map[wire.Digest]struct{}{},
+		capacity:     capacity,
 		expandedKeys: cache.NewVerifier(cache.NewLRUCache(expandedKeyCount)),
 	}
 }
@@ -150,10 +150,7 @@ func (v *Verifier) hasDigest(digest wire.Digest) bool {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	_, isPresent := v.current[digest]
-	if !isPresent {
-		_, isPresent = v.previous[digest]
-	}
+	_, isPresent := v.validDigests.GetValue(digest)
 	return isPresent
 }
 
@@ -163,9 +160,8 @@ func (v *Verifier) addDigest(digest wire.Digest) {
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if len(v.current) >= v.capacity {
-		v.previous, v.current = v.current, v.previous
-		clear(v.current)
+	if v.validDigests.CountCurrentEntries() >= v.capacity {
+		v.validDigests.RotateGenerations()
 	}
-	v.current[digest] = struct{}{}
+	v.validDigests.SetValue(digest, struct{}{})
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"hash/maphash"
 	"sync"
+
+	"github.com/rivenmoor/heptad/internal/base/generational"
 )
 
 const (
@@ -18,10 +20,10 @@ var cacheSeed = maphash.MakeSeed()
 // RequestCache holds requests that a replica has authenticated, until a block holds the same bytes. The block
 // then needs neither their signatures nor a second parse (O3). It is safe for concurrent use, and its zero value is empty.
 type RequestCache struct {
-	mutex sync.Mutex
-	// The cache evicts a whole generation at a time. byteCount is what was added to the current one.
-	current, previous map[uint64]*Request
-	byteCount         int
+	mutex    sync.Mutex
+	requests generational.Map[uint64, *Request]
+	// byteCount is what was added to the current generation.
+	byteCount int
 }
 
 // AddRequest retains request.
@@ -29,10 +31,12 @@ func (c *RequestCache) AddRequest(request *Request) {
 	key, byteCount := maphash.Bytes(cacheSeed, request.Encoded), len(request.Encoded)+decodedWriteBytes*len(request.Writes)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.current == nil || c.byteCount+byteCount > cacheGenerationBytes {
-		c.previous, c.current, c.byteCount = c.current, map[uint64]*Request{}, 0
+	if c.byteCount+byteCount > cacheGenerationBytes {
+		c.requests.RotateGenerations()
+		c.byteCount = 0
 	}
-	c.current[key], c.byteCount = request, c.byteCount+byteCount
+	c.requests.SetValue(key, request)
+	c.byteCount += byteCount
 }
 
 // takeRequest removes and returns the request with exactly these bytes, or returns nil.
@@ -43,11 +47,10 @@ func (c *RequestCache) takeRequest(encoded []byte) *Request {
 	key := maphash.Bytes(cacheSeed, encoded)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, generation := range [...]map[uint64]*Request{c.current, c.previous} {
-		if request := generation[key]; request != nil && bytes.Equal(request.Encoded, encoded) {
-			delete(generation, key)
-			return request
-		}
+	request, isPresent := c.requests.GetValue(key)
+	if !isPresent || !bytes.Equal(request.Encoded, encoded) {
+		return nil
 	}
-	return nil
+	c.requests.DeleteKey(key)
+	return request
 }
