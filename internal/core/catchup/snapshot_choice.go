@@ -2,8 +2,9 @@ package catchup
 
 import (
 	"math"
-	"slices"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 )
 
 const (
@@ -69,8 +70,7 @@ func (f *Fetcher) isLogCheaper(sequence, snapshotBytes uint64) bool {
 	if len(statedBytes) == 0 {
 		return false
 	}
-	slices.Sort(statedBytes)
-	logBytes := float64(statedBytes[len(statedBytes)/2]) - float64(f.log.sumBufferedBytes())
+	logBytes := float64(orderstat.SelectMedian(statedBytes)) - float64(f.log.sumBufferedBytes())
 	return logBytes*f.choice.replayCostFactor <= float64(snapshotBytes)*snapshotCostFactor
 }
 

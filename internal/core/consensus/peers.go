@@ -2,9 +2,9 @@ package consensus
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -131,8 +131,7 @@ func (c *Core) FindKthHighest(k int, ownValue uint64, getValue func(*wire.Status
 	if c.IsCounted(c.Self) {
 		values[c.Self] = ownValue
 	}
-	slices.Sort(values)
-	return values[len(values)-k]
+	return orderstat.SelectKthHighest(values, k)
 }
 
 // FindQuorumValue is FindKthHighest for q members, for a step that relies on their remembering the value. Other members in
@@ -160,13 +159,9 @@ func (c *Core) TakeVerificationTime() time.Duration {
 }
 
 func (p *peer) getRoundTrip() time.Duration {
-	if len(p.roundTrips) == 0 {
-		return 0
-	}
 	var buffer [roundTripSampleCount]time.Duration
 	samples := append(buffer[:0], p.roundTrips...)
-	slices.Sort(samples)
-	return samples[(len(samples)-1)/2]
+	return orderstat.SelectKthLowest(samples, (len(samples)+1)/2)
 }
 
 // rememberVote returns the message for a vote, and keeps it for resending.

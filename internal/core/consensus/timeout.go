@@ -1,9 +1,9 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/core/pacemaker"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -46,11 +46,7 @@ func (c *Core) selectQuorumLatency(ownLatency time.Duration, getLatency func(mem
 			latencies = append(latencies, getLatency(member))
 		}
 	}
-	if len(latencies) < c.members.GetQuorumSize() {
-		return 0
-	}
-	slices.Sort(latencies)
-	return min(latencies[c.members.GetQuorumSize()-1], pacemaker.MaxTimeout)
+	return min(orderstat.SelectKthLowest(latencies, c.members.GetQuorumSize()), pacemaker.MaxTimeout)
 }
 
 // GetMinRoundTrip returns a quorum's round trip without queueing, or 0 if it is not known.

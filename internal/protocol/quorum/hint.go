@@ -1,8 +1,7 @@
 package quorum
 
 import (
-	"slices"
-
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -39,15 +38,11 @@ func (t *HintTally) GetSequence(members *membership.MemberList) uint64 {
 // findVouchedMaximum returns the (f+1)-th highest of the voters' values, which a correct one reaches, or zero.
 func findVouchedMaximum(members *membership.MemberList, values []uint64) uint64 {
 	var buffer [wire.MaxMemberCount]uint64
-	sorted := buffer[:0]
+	voterValues := buffer[:0]
 	for _, member := range members.GetVoters() {
 		if member < len(values) {
-			sorted = append(sorted, values[member])
+			voterValues = append(voterValues, values[member])
 		}
 	}
-	if len(sorted) <= members.GetFaultCount() {
-		return 0
-	}
-	slices.Sort(sorted)
-	return sorted[len(sorted)-1-members.GetFaultCount()]
+	return orderstat.SelectKthHighest(voterValues, members.GetFaultCount()+1)
 }
