@@ -15,11 +15,14 @@ type Backoff struct {
 	bound time.Duration
 }
 
-// DrawDelay returns a random delay in the upper half of the next bound.
-func (b *Backoff) DrawDelay() time.Duration {
+// AdvanceBound returns the next bound, which is a delay without jitter.
+func (b *Backoff) AdvanceBound() time.Duration {
 	b.bound = min(max(2*b.bound, b.MinDelay), b.MaxDelay)
-	return applyJitter(b.bound)
+	return b.bound
 }
+
+// DrawDelay returns a random delay in the upper half of the next bound.
+func (b *Backoff) DrawDelay() time.Duration { return applyJitter(b.AdvanceBound()) }
 
 func applyJitter(bound time.Duration) time.Duration { return bound - rand.N(bound/2+1) }
 
@@ -28,11 +31,17 @@ func (b *Backoff) Reset() { b.bound = 0 }
 
 // Wait sleeps for the next delay, or returns the error of ctx.
 func (b *Backoff) Wait(ctx context.Context) error {
+	SleepFor(ctx, b.DrawDelay())
+	return ctx.Err()
+}
+
+// SleepFor returns after duration or when ctx ends, and reports whether ctx is still active.
+func SleepFor(ctx context.Context, duration time.Duration) bool {
 	select {
-	case <-time.After(b.DrawDelay()):
+	case <-time.After(duration):
 	case <-ctx.Done():
 	}
-	return ctx.Err()
+	return ctx.Err() == nil
 }
 
 // Budget is one Backoff for all retries to a server, so that their rate does not grow with the number of

@@ -46,3 +46,14 @@ func TestCallsShareOneBudgetUntilTheServerAnswers(t *testing.T) {
 		require.EqualValues(t, callCount, retryCount.Load())
 	})
 }
+
+func TestSleepEndsAfterItsDurationOrWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		require.True(t, SleepFor(ctx, 2*time.Second))
+		require.False(t, SleepFor(ctx, 2*time.Second))
+		require.Equal(t, 3*time.Second, time.Since(startTime))
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -133,19 +134,19 @@ func (c *call) runInLoginQueues(jwt string, run func() error) error {
 		c.ctx, c.cancel = context.WithDeadline(c.request.Context(), startTime.Add(c.agent.config.Timeout))
 		return run()
 	}
-	for delay := minLoginRetryDelay; ; delay = min(2*delay, maxLoginRetryDelay) {
+	backoff := retry.Backoff{MinDelay: minLoginRetryDelay, MaxDelay: maxLoginRetryDelay}
+	for {
 		err := c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
 			return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {
 				return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, runAttempt) })
 			})
 		})
 		isRetriable := errors.Is(err, issuerapi.ErrUnavailable) && !errors.Is(err, client.ErrClosed) && !errors.Is(err, client.ErrHistoryChanged)
+		delay := backoff.AdvanceBound()
 		if !isRetriable || time.Since(startTime)+delay >= cmp.Or(c.queueTimeout, c.agent.config.Timeout) {
 			return err
 		}
-		select {
-		case <-time.After(delay):
-		case <-c.request.Context().Done():
+		if !retry.SleepFor(c.request.Context(), delay) {
 			return err
 		}
 	}

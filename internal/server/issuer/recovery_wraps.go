@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
@@ -33,7 +34,8 @@ func (s *service) repairRecoveryWraps(ctx context.Context) {
 		return
 	}
 	wrapper := &recoveryWrapper{service: s, savedVersions: map[string]uint64{}}
-	for delay := minRecoveryRetryDelay; ; delay = min(2*delay, maxRecoveryRetryDelay) {
+	backoff := retry.Backoff{MinDelay: minRecoveryRetryDelay, MaxDelay: maxRecoveryRetryDelay}
+	for {
 		err := wrapper.wrapNamespaces(ctx)
 		if err == nil {
 			s.store.mutex.Lock()
@@ -44,12 +46,11 @@ func (s *service) repairRecoveryWraps(ctx context.Context) {
 			s.logger.Info("the data keys from before the restore are wrapped to the recovery key")
 			return
 		}
+		delay := backoff.AdvanceBound()
 		if delay == maxRecoveryRetryDelay && ctx.Err() == nil {
 			s.logger.Warn("cannot wrap the data keys from before the restore to the recovery key", "error", err)
 		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		if !retry.SleepFor(ctx, delay) {
 			return
 		}
 	}

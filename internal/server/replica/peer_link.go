@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/network/stripe"
@@ -114,20 +115,22 @@ func hasSameEndpoint(first, second *wire.Member) bool {
 func (p *peerLinks) maintainLink(ctx context.Context, link *peerLink) {
 	name := p.members.getName(link.member)
 	downTime := time.Now()
-	for delay := minRedialDelay; ; delay = min(2*delay, maxRedialDelay) {
+	backoff := retry.Backoff{MinDelay: minRedialDelay, MaxDelay: maxRedialDelay}
+	for {
 		start := time.Now()
 		conn, err := p.dialMember(ctx, link.member, p.buildOptions())
 		if err == nil {
 			err = p.serveLink(ctx, link, conn)
 			if time.Since(start) > maxRedialDelay {
-				delay, downTime = minRedialDelay, time.Now()
+				backoff.Reset()
+				downTime = time.Now()
 				if ctx.Err() == nil {
 					p.monitor.logWarning("lost the connection to "+name, "error", err)
 				}
 			}
 		}
 		// A removed member is dialed only after it has connected, to finish its last epoch (M9).
-		redial := time.After(delay)
+		redial := time.After(backoff.AdvanceBound())
 		if p.members.Load().IsRemoved(link.member) {
 			redial = nil
 		}

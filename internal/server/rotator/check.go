@@ -44,7 +44,7 @@ func (r *Rotator) checkConfiguration(ctx context.Context) error {
 			return err
 		}
 		r.logger.Warn("cannot check the configuration; retrying", "error", err)
-		waitForDelay(ctx, backoff.DrawDelay())
+		retry.SleepFor(ctx, backoff.DrawDelay())
 	}
 }
 

@@ -71,7 +71,7 @@ func (c *Credential) followSchedule(ctx context.Context) {
 		} else if delay = backoff.DrawDelay(); ctx.Err() == nil && !errors.Is(err, client.ErrConflict) {
 			c.rotator.logger.Warn("cannot rotate; retrying", "key", c.Key, "error", err)
 		}
-		waitForDelay(ctx, delay)
+		retry.SleepFor(ctx, delay)
 	}
 }
 
@@ -107,7 +107,7 @@ func (d *database) repairPasswords(ctx context.Context) {
 	isRepaired := false
 	for index := rand.N(len(d.credentials)); ctx.Err() == nil; index++ {
 		if !isRepaired {
-			waitForDelay(ctx, loginCheckInterval)
+			retry.SleepFor(ctx, loginCheckInterval)
 		}
 		// A program does not tell a refusal from an outage, and a refused administrator can repair nothing.
 		c := d.credentials[index%len(d.credentials)]
@@ -138,11 +138,4 @@ func (c *Credential) checkPublishedLogin(ctx context.Context, s snapshot) error 
 	defer cancel()
 	request := engine.Request{Username: s.PublishedUsername, Password: s.publishedPassword, Rotation: c.Rotation}
 	return redactError(databaseEngine.CheckLogin(ctx, request), request.Password)
-}
-
-func waitForDelay(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
 )
 
@@ -77,12 +78,13 @@ func (h *host) stopWatchers(cause error) {
 
 // retryWatchStep repeats attempt until it succeeds, and returns false if ctx ends first.
 func (p *process) retryWatchStep(ctx context.Context, attempt func() error) bool {
-	for delay := retryInterval; ; delay = min(2*delay, time.Second) {
+	backoff := retry.Backoff{MinDelay: retryInterval, MaxDelay: time.Second}
+	for {
 		err := attempt()
 		if err == nil {
 			return true
 		}
-		if !SleepUntil(ctx, time.Now().Add(delay)) {
+		if !retry.SleepFor(ctx, backoff.AdvanceBound()) {
 			return false
 		}
 		p.recorder.countError(history.WatchClass.String(), err)
