@@ -36,9 +36,9 @@ type Options struct {
 	// OnTrustChange, if set, stores the trust after each change of the member list, as Trust.Save does.
 	// It runs on a background goroutine, and its error is logged.
 	OnTrustChange func(*Trust) error
-	// HasDirectReads sends each read to a quorum of replicas instead of through one of them. On an idle
-	// cluster that saves a hop, but it costs a client several times the CPU, so it is off by default.
-	// Set it on a host with few reads whose latency matters most (journal/request-path/0023-relayed-reads.md).
+	// HasDirectReads has no effect.
+	//
+	// Deprecated: Every read goes to all replicas.
 	HasDirectReads bool
 	// Logger receives failed renewals and lost connections. Nil discards them.
 	Logger *slog.Logger
@@ -50,7 +50,7 @@ type Statistics struct {
 	HandshakeCount uint64
 	// ReadCount includes the data key checks of writes.
 	ReadCount uint64
-	// WidenedReadCount is the number of reads that asked more than their first replicas.
+	// WidenedReadCount is the number of reads that were late, or were sent again.
 	WidenedReadCount uint64
 	// SecondRoundCount is the number of reads that asked for a result as of a sequence number.
 	SecondRoundCount uint64
@@ -70,8 +70,8 @@ type Statistics struct {
 	// These count the connections that were closed because the server did not prove to be the member:
 	// in the TLS handshake, or in a binding.
 	UntrustedServerCount, InvalidBindingCount uint64
-	// ForgedRelayedAnswerCount is the number of answers that a relay altered.
-	ForgedRelayedAnswerCount uint64
+	// ForgedRecordCount is the number of records from replicas that a gateway altered.
+	ForgedRecordCount uint64
 }
 
 // Client holds one connection per replica and a cache of data keys, which all its sessions share.
@@ -115,7 +115,7 @@ func New(trust *Trust, options Options) (*Client, error) {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	ownTrust := &Trust{clusterID: trust.clusterID, company: trust.company}
-	poolConfig := connpool.Config{ClusterID: trust.clusterID, Members: trust.getMembers(), Addresses: options.ReplicaAddresses, HasDirectReads: options.HasDirectReads, Logger: logger}
+	poolConfig := connpool.Config{ClusterID: trust.clusterID, Members: trust.getMembers(), Addresses: options.ReplicaAddresses, Logger: logger}
 	poolConfig.GatewayAddresses = slices.Clone(options.GatewayAddresses)
 	callbackContext, abandonCallbacks := context.WithCancel(context.Background())
 	if options.OnTrustChange != nil {

@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
+	"github.com/rivenmoor/heptad/internal/testing/channeltest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -60,8 +61,9 @@ func startCluster(t testing.TB) *testCluster {
 		member.ClientAddress = listeners[index].Addr().String()
 	})
 	require.NoError(t, err)
-	for index, replica := range c.Replicas {
-		c.goroutines.Go(func() { c.serveReplica(replica, listeners[index]) })
+	gateway := &channeltest.Gateway{Reachable: 1<<len(c.Replicas) - 1, GetCertificate: c.getChannelCertificate, ServeChannel: c.serveChannel}
+	for member, listener := range listeners {
+		c.goroutines.Go(func() { c.serveGateway(gateway, member, listener) })
 	}
 	c.trustFile = filepath.Join(t.TempDir(), "trust.toml")
 	require.NoError(t, config.SaveTrust(c.trustFile, &config.Trust{ClusterID: c.Genesis.ClusterID, Members: c.Genesis.Epoch.MemberList}))

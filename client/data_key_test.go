@@ -117,7 +117,7 @@ func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
 		puts = append(puts, client.NewPut(namespace+"/key", []byte("value")))
 	}
 	// A writer without the keys would read each namespace again, whatever its check had shown.
-	writer := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true})
+	writer := c.openOperator(0)
 	c.requireWritten(writer.Commit(c.ctx, puts...))
 	c.requireWritten(owner.RevokeGrant(c.ctx, "org1/c", grant.Grantee))
 	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {

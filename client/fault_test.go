@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
@@ -131,10 +132,9 @@ func TestK3KeyChangesCauseNoErrorAndNoReconnect(t *testing.T) {
 	require.False(t, slices.ContainsFunc(signers, func(signer client.ReceiptSigner) bool { return signer.Company == "org3" }))
 }
 
-// The reads are direct, because a relayed answer may overtake the binding that replaces a valid one.
 func TestR3BindingMustUseMembersActiveKey(t *testing.T) {
 	c := startCluster(t)
-	session := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true})
+	session := c.openOperator(0)
 	c.requirePut(session, "value")
 	c.requireWritten(session.RevokeMemberKey(c.ctx, "org1"))
 	c.Replicas[0].BindingKey.Store(&c.Companies[0].ActiveKey)
@@ -182,15 +182,16 @@ func TestR5KeyThatChangesBetweenRepliesIsRead(t *testing.T) {
 }
 
 func TestValueDoesNotRetainPaddedReply(t *testing.T) {
-	const readCount, paddingBytes = 16, 4 << 20
+	const readCount, paddingBytes = 1024, 60 << 10 // A host rejects more padding.
 	c := startCluster(t)
 	session := c.openOperator(0)
 	c.requirePut(session, "value")
-	padding := make([]byte, paddingBytes)
+	const unknownField = 100
+	padding := protowire.AppendBytes(protowire.AppendTag(nil, unknownField, protowire.BytesType), make([]byte, paddingBytes))
 	c.SetScript(func(_ *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
 		for _, answer := range reply.GetReadReply().GetAnswers() {
 			if len(answer.Results) > 0 {
-				answer.Mac = padding // The client ignores it on the member's own connection.
+				assert.NoError(t, answer.UnmarshalVT(padding))
 			}
 		}
 		return reply
@@ -283,12 +284,15 @@ func TestWritesBeyondCapacityAreRefusedWithoutEffect(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		return reply
 	}), allMembers...)
+	const putTimeout = 15 * time.Second
 	var savedCount, refusedCount atomic.Uint64
 	var writers sync.WaitGroup
 	// The writes start at a fixed rate, because a fixed number of callers is only slowed.
 	for ; refusedCount.Load() == 0 && !t.Failed(); time.Sleep(time.Millisecond) {
 		writers.Go(func() {
-			if _, err := session.Put(c.ctx, testKey, make([]byte, 16<<10)); errors.Is(err, client.ErrOverloaded) {
+			ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
+			defer cancel()
+			if _, err := session.Put(ctx, testKey, make([]byte, 16<<10)); errors.Is(err, client.ErrOverloaded) {
 				refusedCount.Add(1)
 			} else if assert.NoError(t, err) {
 				savedCount.Add(1)

@@ -27,7 +27,7 @@ func TestListRepeatsLaterPagesThatExceedTheRate(t *testing.T) {
 	}
 	options := client.ListOptions{IsRecursive: true, Limit: keyCount / 2}
 
-	// The refusals outnumber the answers to one attempt, relayed and then direct.
+	// The refusals outnumber the answers to one attempt.
 	var refusalCount atomic.Int64
 	c.refuseForRate(func(query *wire.Query) bool {
 		return query.GetList().GetAfter() != "" && refusalCount.Add(1) <= int64(3*len(allMembers))

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,8 +29,11 @@ func TestReadOutlastsHandshakesThatWereSilentlyDropped(t *testing.T) {
 		_, err := reader.Get(ctx, testKey)
 		done <- err
 	}()
+	require.Eventually(t, func() bool {
+		dialed := slices.DeleteFunc(slices.Clone(links), func(link *forwarder) bool { return link.discardedCount.Load() == 0 })
+		return len(dialed) > c.Genesis.Epoch.GetFaultCount() // A host dials no more gateways at first.
+	}, testTimeout, time.Millisecond)
 	for index, link := range links {
-		require.Eventually(t, func() bool { return link.discardedCount.Load() > 0 }, testTimeout, time.Millisecond)
 		link.target.Store(&members[index].ClientAddress)
 	}
 	require.ErrorIs(t, <-done, client.ErrNotFound)

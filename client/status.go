@@ -71,9 +71,9 @@ type MemberStatus struct {
 	MemberHealth
 }
 
-// GetStatus asks every replica directly, so it works without a quorum. It returns when all have
+// GetStatus asks each replica separately, so it works without a quorum. It returns when all have
 // answered or failed, after one second, or when ctx ends. It first replaces a refused certificate, as a read does.
-// With gateways, that second starts when a quorum has answered, or after four seconds.
+// That second starts when a third of them have answered, or after four seconds.
 func (s *Session) GetStatus(ctx context.Context) (ClusterStatus, error) {
 	answers, err := s.fetchStatuses(ctx, statusTimeout)
 	if err != nil {

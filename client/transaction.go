@@ -54,9 +54,6 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (WriteRes
 	if err != nil {
 		return WriteResult{}, err
 	}
-	if s.replicas.CheckWriteLoad() != nil {
-		return WriteResult{}, ErrOverloaded
-	}
 	return s.commitOperations(ctx, operations, namespaces)
 }
 
@@ -249,6 +246,9 @@ func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (
 	outcome, err := s.replicas.Write(ctx, payload)
 	if isNotAdmitted(err) && s.renewer.isReplaceable(usedNotAfter) {
 		_ = s.renewer.replaceRefusedLogin(ctx, usedNotAfter, err) // For the next write: this one may have been applied.
+	}
+	if errors.Is(err, clientcore.ErrOverloaded) {
+		err = ErrOverloaded
 	}
 	if errors.Is(err, clientcore.ErrNotAdmitted) && !errors.Is(err, ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w: %w", ErrDenied, err)

@@ -28,7 +28,7 @@ func buildChangeScript(getCode func() wire.Code) replicatest.Script {
 // Replicas state CODE_NOT_ADMITTED for a watch whose session they are replacing.
 func TestWatchOutlivesMomentWithoutSession(t *testing.T) {
 	c := startCluster(t)
-	session := c.openSessionWithOptions(0, convertKey(c.Companies[0].Operator), client.Options{HasDirectReads: true})
+	session := c.openOperator(0)
 	c.requirePut(session, "value")
 	for _, member := range allMembers {
 		var readCount atomic.Int64

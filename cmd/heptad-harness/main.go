@@ -32,7 +32,6 @@ func newRootCommand() *cobra.Command {
 		return runner.Run(ctx, options, launcher.Start)
 	})
 	run.Flags().StringVar(&launcher.Binary, "heptad-binary", "", "the heptad executable, from the same commit (default: build it from the current module)")
-	run.Flags().BoolVar(&launcher.HasDirectReads, "direct-reads", false, "send each read to a quorum instead of through a relay")
 	run.Flags().StringVar(&launcher.ClusterDirectory, "cluster", "", "on separate machines: a copy of the provisioned `directory`")
 	root.AddCommand(command.NewProvisionCommand(provisionCluster), newServeCommand(), command.NewMergeCommand(), command.NewChartCommand())
 	root.AddCommand(run, command.NewCheckCommand(checker.Check), newSimulateCommand(), command.NewReplicaCommand(), command.NewProxyCommand())

@@ -58,7 +58,7 @@ func (c *Checker) checkResumption(verdict *Verdict) {
 		for _, kind := range requestKinds {
 			hasResumed := map[bool]bool{}
 			for event := range c.selectEvents(kind) {
-				hasResumed[event.IsDirect] = hasResumed[event.IsDirect] || isOK(event) && isWithin(event, window)
+				hasResumed[event.IsOddHost] = hasResumed[event.IsOddHost] || isOK(event) && isWithin(event, window)
 			}
 			if haveBothResumed := hasResumed[true] && hasResumed[false]; haveBothResumed || !isInterrupted {
 				verdict.expect(haveBothResumed, outage, "no %s succeeded within %s", kind, resumptionTimeout)

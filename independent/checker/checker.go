@@ -144,10 +144,10 @@ func (c *Checker) checkCoverage(verdict *Verdict) {
 		answerCounts := map[bool]int{}
 		for event := range c.selectEvents(kind) {
 			if isAnswered(event) {
-				answerCounts[event.IsDirect]++
+				answerCounts[event.IsOddHost]++
 			}
 		}
 		verdict.expect(min(answerCounts[true], answerCounts[false]) >= minAnswerCount, &history.Event{Kind: kind},
-			"direct clients have %d answers and relayed clients %d, expected at least %d", answerCounts[true], answerCounts[false], minAnswerCount)
+			"odd hosts have %d answers and even hosts %d, expected at least %d", answerCounts[true], answerCounts[false], minAnswerCount)
 	}
 }

@@ -102,14 +102,14 @@ type Event struct {
 	Kind, Actor, Outcome string
 	Start, End           time.Duration
 	// Group is the key prefix of a request on hot keys. It is empty for a key that is written once.
-	Group    string   `json:",omitempty"`
-	Target   string   `json:",omitempty"`
-	Error    string   `json:",omitempty"`
-	Steps    []Step   `json:",omitempty"`
-	Names    []string `json:",omitempty"`
-	Count    int      `json:",omitempty"`
-	IsDirect bool     `json:",omitempty"`
-	Position Position `json:",omitzero"`
+	Group     string   `json:",omitempty"`
+	Target    string   `json:",omitempty"`
+	Error     string   `json:",omitempty"`
+	Steps     []Step   `json:",omitempty"`
+	Names     []string `json:",omitempty"`
+	Count     int      `json:",omitempty"`
+	IsOddHost bool     `json:",omitempty"`
+	Position  Position `json:",omitzero"`
 	// Deadline is when the context of a read, list or write ends.
 	Deadline time.Duration `json:",omitempty"`
 	// FailedIndex is the step that caused OutcomeConflict.

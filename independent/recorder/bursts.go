@@ -91,7 +91,7 @@ func (r *recorder) sendDeletes(ctx context.Context, senders ...*actor) {
 	calls.Wait()
 }
 
-// overloadHosts sends puts at a rising rate, without waiting for results, until a relayed and a direct host
+// overloadHosts sends puts at a rising rate, without waiting for results, until two hosts
 // have each refused some. It returns the number of refusals.
 func (r *recorder) overloadHosts(ctx context.Context) (int, error) {
 	const minRefusalCount, maxCallCount, markerCount = 200, 40_000, 512

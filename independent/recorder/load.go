@@ -35,7 +35,7 @@ type actor struct {
 	session           *client.Session
 }
 
-func isDirectHost(hostIndex int) bool { return hostIndex%2 == 1 }
+func isOddHost(hostIndex int) bool { return hostIndex%2 == 1 }
 
 // getGroupRange returns the groups that get requests now. The first ones get the most.
 func (r *recorder) getGroupRange() (firstIndex, count int) {
@@ -141,7 +141,7 @@ func (r *recorder) sendRandomRequest(ctx context.Context, sender *actor, random 
 }
 
 func (r *recorder) startEvent(ctx context.Context, kind string, sender *actor, group string) *history.Event {
-	event := &history.Event{Kind: kind, Actor: sender.name, IsDirect: isDirectHost(sender.hostIndex), Group: group, Start: r.getTime()}
+	event := &history.Event{Kind: kind, Actor: sender.name, IsOddHost: isOddHost(sender.hostIndex), Group: group, Start: r.getTime()}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		event.Deadline = deadline.Sub(r.startTime)
 	}

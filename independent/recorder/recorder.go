@@ -99,8 +99,8 @@ func (r *recorder) createActors(ctx context.Context) error {
 		}
 		r.operators = append(r.operators, operator)
 	}
-	for index := range r.WorkerCount / 2 {
-		host, err := client.New(r.operators[0].GetClient().GetTrust(), client.Options{HasDirectReads: isDirectHost(index)})
+	for range r.WorkerCount / 2 {
+		host, err := client.New(r.operators[0].GetClient().GetTrust(), client.Options{})
 		if err != nil {
 			return err
 		}

@@ -65,7 +65,7 @@ func (c *Client) validate(fields *validator) {
 	}
 	fields.requireAddressList("issuer_address", c.IssuerAddress)
 	fields.checkGatewayAddress(c.GatewayAddress)
-	fields.requireDialAddresses(c.DialAddresses)
+	fields.requireDialAddresses("dial_addresses", c.DialAddresses)
 }
 
 // hostClient configures a process that acts only for the workloads that log in through it.
@@ -107,6 +107,8 @@ type Replica struct {
 	AuditReadLogBytes   int64  `toml:"audit_read_log_bytes,omitempty"`
 	// DialAddresses overrides the peer addresses of the member list, by company name.
 	DialAddresses map[string]string `toml:"dial_addresses,omitempty"`
+	// GatewayDialAddresses overrides the client addresses that the embedded gateway dials, by company name.
+	GatewayDialAddresses map[string]string `toml:"gateway_dial_addresses,omitempty"`
 }
 
 // LoadReplica reads a replica's configuration file.
@@ -140,7 +142,8 @@ func (r *Replica) validate(fields *validator) {
 	tooSmall := fmt.Sprintf("must be 0 for the default, or at least %d", minAuditLogBytes)
 	fields.requireCondition("audit_change_log_bytes", r.AuditChangeLogBytes == 0 || r.AuditChangeLogBytes >= minAuditLogBytes, tooSmall)
 	fields.requireCondition("audit_read_log_bytes", r.AuditReadLogBytes == 0 || r.AuditReadLogBytes >= minAuditLogBytes, tooSmall)
-	fields.requireDialAddresses(r.DialAddresses)
+	fields.requireDialAddresses("dial_addresses", r.DialAddresses)
+	fields.requireDialAddresses("gateway_dial_addresses", r.GatewayDialAddresses)
 }
 
 // Issuer configures `heptad issuer`.
@@ -203,7 +206,7 @@ func (i *Issuer) validate(fields *validator) {
 	}
 	i.validateAddresses(fields)
 	fields.checkGatewayAddress(i.GatewayAddress)
-	fields.requireDialAddresses(i.DialAddresses)
+	fields.requireDialAddresses("dial_addresses", i.DialAddresses)
 }
 
 // FindCompany returns the member index for the company field of a configuration, after checking

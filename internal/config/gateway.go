@@ -22,5 +22,5 @@ func (g *Gateway) validate(fields *validator) {
 	fields.resolvePath("trust_file", &g.TrustFile)
 	fields.resolvePath("credential_file", &g.CredentialFile)
 	g.validateAddresses(fields)
-	fields.requireDialAddresses(g.DialAddresses)
+	fields.requireDialAddresses("dial_addresses", g.DialAddresses)
 }

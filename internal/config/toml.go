@@ -165,9 +165,9 @@ func (v *validator) checkGatewayAddress(addresses AddressList) {
 	}
 }
 
-func (v *validator) requireDialAddresses(addresses map[string]string) {
+func (v *validator) requireDialAddresses(field string, addresses map[string]string) {
 	for _, company := range slices.Sorted(maps.Keys(addresses)) {
-		v.requireAddress("dial_addresses."+company, addresses[company])
+		v.requireAddress(field+"."+company, addresses[company])
 	}
 }
 

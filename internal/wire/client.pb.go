@@ -594,12 +594,11 @@ type ReadFrame struct {
 	MinSequence     uint64 `protobuf:"varint,3,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
 	Selection       []byte `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`                                     // The ascending indexes of the reads to answer, one byte each. Empty selects all.
 	IncludesResults bool   `protobuf:"varint,5,opt,name=includes_results,json=includesResults,proto3" json:"includes_results,omitempty"` // False asks only for statements.
-	// A concatenation of wire.RelayTicket. The replica passes the frame to some of these members (R8).
-	Tickets        []byte `protobuf:"bytes,6,opt,name=tickets,proto3" json:"tickets,omitempty"`
-	IsKeyCheck     bool   `protobuf:"varint,7,opt,name=is_key_check,json=isKeyCheck,proto3" json:"is_key_check,omitempty"`           // Writes wait for the frame (S4), so it is scheduled and charged as a write.
-	AcceptsUpdates bool   `protobuf:"varint,8,opt,name=accepts_updates,json=acceptsUpdates,proto3" json:"accepts_updates,omitempty"` // ReadUpdate messages may follow the first answer to the frame.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsDelayed       bool   `protobuf:"varint,6,opt,name=is_delayed,json=isDelayed,proto3" json:"is_delayed,omitempty"`                   // The reads have waited in the host, so they may use request rate that was left unused (L3).
+	IsKeyCheck      bool   `protobuf:"varint,7,opt,name=is_key_check,json=isKeyCheck,proto3" json:"is_key_check,omitempty"`              // Writes wait for the frame (S4), so it is scheduled and charged as a write.
+	AcceptsUpdates  bool   `protobuf:"varint,8,opt,name=accepts_updates,json=acceptsUpdates,proto3" json:"accepts_updates,omitempty"`    // ReadUpdate messages may follow the first answer to the frame.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadFrame) Reset() {
@@ -667,11 +666,11 @@ func (x *ReadFrame) GetIncludesResults() bool {
 	return false
 }
 
-func (x *ReadFrame) GetTickets() []byte {
+func (x *ReadFrame) GetIsDelayed() bool {
 	if x != nil {
-		return x.Tickets
+		return x.IsDelayed
 	}
-	return nil
+	return false
 }
 
 func (x *ReadFrame) GetIsKeyCheck() bool {
@@ -768,7 +767,6 @@ type FrameAnswer struct {
 	Selection   []byte                 `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
 	Statements  []byte                 `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"` // One wire.Statement per selected read.
 	Results     []byte                 `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`       // If requested, one encoded QueryResult per statement, each after its length as a varint.
-	Mac         []byte                 `protobuf:"bytes,7,opt,name=mac,proto3" json:"mac,omitempty"`               // Set unless the answer travels on the member's own connection to the client.
 	// Unless zero, a ReadUpdate follows, and the member's updates cover the blocks through this one (R5).
 	UpdateSequence uint64 `protobuf:"varint,12,opt,name=update_sequence,json=updateSequence,proto3" json:"update_sequence,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -847,13 +845,6 @@ func (x *FrameAnswer) GetResults() []byte {
 	return nil
 }
 
-func (x *FrameAnswer) GetMac() []byte {
-	if x != nil {
-		return x.Mac
-	}
-	return nil
-}
-
 func (x *FrameAnswer) GetUpdateSequence() uint64 {
 	if x != nil {
 		return x.UpdateSequence
@@ -914,7 +905,7 @@ func (x *ReadUpdate) GetAnswer() *FrameAnswer {
 	return nil
 }
 
-// ReadReply holds the sender's answer and, for a frame with tickets, those of other members.
+// ReadReply holds the sender's answer.
 type ReadReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*FrameAnswer         `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -959,152 +950,6 @@ func (x *ReadReply) GetAnswers() []*FrameAnswer {
 	return nil
 }
 
-// RelayRequest is what a relay sends on its connection to a member. Each gets one RelayResponse.
-type RelayRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Handle       uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"` // Repeated in the response, as is send_time_ns.
-	SendTimeNs   int64                  `protobuf:"varint,2,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
-	ConnectionId uint64                 `protobuf:"fixed64,3,opt,name=connection_id,json=connectionId,proto3" json:"connection_id,omitempty"`
-	Mac          []byte                 `protobuf:"bytes,4,opt,name=mac,proto3" json:"mac,omitempty"`
-	Frame        *ReadFrame             `protobuf:"bytes,5,opt,name=frame,proto3" json:"frame,omitempty"`
-	// The frame was cheap for the relay, so the member may answer it before it looks at the next request.
-	IsCheap       bool `protobuf:"varint,6,opt,name=is_cheap,json=isCheap,proto3" json:"is_cheap,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayRequest) Reset() {
-	*x = RelayRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayRequest) ProtoMessage() {}
-
-func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
-func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RelayRequest) GetHandle() uint64 {
-	if x != nil {
-		return x.Handle
-	}
-	return 0
-}
-
-func (x *RelayRequest) GetSendTimeNs() int64 {
-	if x != nil {
-		return x.SendTimeNs
-	}
-	return 0
-}
-
-func (x *RelayRequest) GetConnectionId() uint64 {
-	if x != nil {
-		return x.ConnectionId
-	}
-	return 0
-}
-
-func (x *RelayRequest) GetMac() []byte {
-	if x != nil {
-		return x.Mac
-	}
-	return nil
-}
-
-func (x *RelayRequest) GetFrame() *ReadFrame {
-	if x != nil {
-		return x.Frame
-	}
-	return nil
-}
-
-func (x *RelayRequest) GetIsCheap() bool {
-	if x != nil {
-		return x.IsCheap
-	}
-	return false
-}
-
-type RelayResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Handle        uint64                 `protobuf:"varint,1,opt,name=handle,proto3" json:"handle,omitempty"`
-	SendTimeNs    int64                  `protobuf:"varint,2,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
-	Answer        *FrameAnswer           `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"` // Absent if the member declines.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RelayResponse) Reset() {
-	*x = RelayResponse{}
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RelayResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RelayResponse) ProtoMessage() {}
-
-func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
-func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *RelayResponse) GetHandle() uint64 {
-	if x != nil {
-		return x.Handle
-	}
-	return 0
-}
-
-func (x *RelayResponse) GetSendTimeNs() int64 {
-	if x != nil {
-		return x.SendTimeNs
-	}
-	return 0
-}
-
-func (x *RelayResponse) GetAnswer() *FrameAnswer {
-	if x != nil {
-		return x.Answer
-	}
-	return nil
-}
-
 // WatchRead is a ChangesQuery of one session. A session that is not open gets CODE_NOT_ADMITTED.
 type WatchRead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1117,7 +962,7 @@ type WatchRead struct {
 
 func (x *WatchRead) Reset() {
 	*x = WatchRead{}
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +974,7 @@ func (x *WatchRead) String() string {
 func (*WatchRead) ProtoMessage() {}
 
 func (x *WatchRead) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[11]
+	mi := &file_heptad_v1_client_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +987,7 @@ func (x *WatchRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRead.ProtoReflect.Descriptor instead.
 func (*WatchRead) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WatchRead) GetSession() uint32 {
@@ -1179,7 +1024,7 @@ type Subscribe struct {
 
 func (x *Subscribe) Reset() {
 	*x = Subscribe{}
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1036,7 @@ func (x *Subscribe) String() string {
 func (*Subscribe) ProtoMessage() {}
 
 func (x *Subscribe) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[12]
+	mi := &file_heptad_v1_client_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1049,7 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
 func (*Subscribe) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Subscribe) GetSubscription() uint32 {
@@ -1240,7 +1085,7 @@ type Hints struct {
 
 func (x *Hints) Reset() {
 	*x = Hints{}
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1097,7 @@ func (x *Hints) String() string {
 func (*Hints) ProtoMessage() {}
 
 func (x *Hints) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[13]
+	mi := &file_heptad_v1_client_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1110,7 @@ func (x *Hints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hints.ProtoReflect.Descriptor instead.
 func (*Hints) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Hints) GetSubscriptions() []uint32 {
@@ -1300,7 +1145,7 @@ type WatchCheck struct {
 
 func (x *WatchCheck) Reset() {
 	*x = WatchCheck{}
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1157,7 @@ func (x *WatchCheck) String() string {
 func (*WatchCheck) ProtoMessage() {}
 
 func (x *WatchCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[14]
+	mi := &file_heptad_v1_client_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1170,7 @@ func (x *WatchCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchCheck.ProtoReflect.Descriptor instead.
 func (*WatchCheck) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchCheck) GetSetDigest() []byte {
@@ -1357,7 +1202,7 @@ type WatchStatus struct {
 
 func (x *WatchStatus) Reset() {
 	*x = WatchStatus{}
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1214,7 @@ func (x *WatchStatus) String() string {
 func (*WatchStatus) ProtoMessage() {}
 
 func (x *WatchStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[15]
+	mi := &file_heptad_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1227,7 @@ func (x *WatchStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchStatus.ProtoReflect.Descriptor instead.
 func (*WatchStatus) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchStatus) GetEpochDigest() []byte {
@@ -1443,17 +1288,15 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
 	//	*ReplicaMessage_IssuerAdmission
-	Body isReplicaMessage_Body `protobuf_oneof:"body"`
-	// With a read_reply or write_reply: the request waited for the replica's CPU. That tells an overload, which
-	// refusals relieve, from a slow network or disk.
-	IsBusy        bool `protobuf:"varint,11,opt,name=is_busy,json=isBusy,proto3" json:"is_busy,omitempty"`
+	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
+	QueueDelayMs  uint32                `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"` // With a read_reply or write_reply: how long the request waited for a worker (L2).
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1308,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[16]
+	mi := &file_heptad_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1321,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaMessage) GetRequestId() uint64 {
@@ -1648,11 +1491,11 @@ func (x *ReplicaMessage) GetIssuerAdmission() []byte {
 	return nil
 }
 
-func (x *ReplicaMessage) GetIsBusy() bool {
+func (x *ReplicaMessage) GetQueueDelayMs() uint32 {
 	if x != nil {
-		return x.IsBusy
+		return x.QueueDelayMs
 	}
-	return false
+	return 0
 }
 
 type isReplicaMessage_Body interface {
@@ -1779,7 +1622,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1634,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[17]
+	mi := &file_heptad_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1647,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteReply) GetProof() *RangeProof {
@@ -1833,7 +1676,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_heptad_v1_client_proto_msgTypes[18]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1845,7 +1688,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[18]
+	mi := &file_heptad_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1858,7 +1701,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Refusal) GetReason() RefusalReason {
@@ -1920,7 +1763,7 @@ type StatusReport struct {
 
 func (x *StatusReport) Reset() {
 	*x = StatusReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +1775,7 @@ func (x *StatusReport) String() string {
 func (*StatusReport) ProtoMessage() {}
 
 func (x *StatusReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[19]
+	mi := &file_heptad_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +1788,7 @@ func (x *StatusReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
 func (*StatusReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReport) GetEpoch() uint64 {
@@ -2138,7 +1981,7 @@ type MemberReport struct {
 
 func (x *MemberReport) Reset() {
 	*x = MemberReport{}
-	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +1993,7 @@ func (x *MemberReport) String() string {
 func (*MemberReport) ProtoMessage() {}
 
 func (x *MemberReport) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[20]
+	mi := &file_heptad_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2006,7 @@ func (x *MemberReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberReport.ProtoReflect.Descriptor instead.
 func (*MemberReport) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MemberReport) GetName() string {
@@ -2211,7 +2054,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_heptad_v1_client_proto_msgTypes[21]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2066,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[21]
+	mi := &file_heptad_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2079,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Counter) GetName() string {
@@ -2265,7 +2108,7 @@ type LinkRequest struct {
 
 func (x *LinkRequest) Reset() {
 	*x = LinkRequest{}
-	mi := &file_heptad_v1_client_proto_msgTypes[22]
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2120,7 @@ func (x *LinkRequest) String() string {
 func (*LinkRequest) ProtoMessage() {}
 
 func (x *LinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[22]
+	mi := &file_heptad_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2133,7 @@ func (x *LinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkRequest.ProtoReflect.Descriptor instead.
 func (*LinkRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LinkRequest) GetChain() *CertificateChain {
@@ -2324,7 +2167,7 @@ type LinkResponse struct {
 
 func (x *LinkResponse) Reset() {
 	*x = LinkResponse{}
-	mi := &file_heptad_v1_client_proto_msgTypes[23]
+	mi := &file_heptad_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2179,7 @@ func (x *LinkResponse) String() string {
 func (*LinkResponse) ProtoMessage() {}
 
 func (x *LinkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[23]
+	mi := &file_heptad_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2192,7 @@ func (x *LinkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkResponse.ProtoReflect.Descriptor instead.
 func (*LinkResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LinkResponse) GetIsAccepted() bool {
@@ -2377,7 +2220,7 @@ type DataKeyHint struct {
 
 func (x *DataKeyHint) Reset() {
 	*x = DataKeyHint{}
-	mi := &file_heptad_v1_client_proto_msgTypes[24]
+	mi := &file_heptad_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2232,7 @@ func (x *DataKeyHint) String() string {
 func (*DataKeyHint) ProtoMessage() {}
 
 func (x *DataKeyHint) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[24]
+	mi := &file_heptad_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2245,7 @@ func (x *DataKeyHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeyHint.ProtoReflect.Descriptor instead.
 func (*DataKeyHint) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DataKeyHint) GetNamespace() string {
@@ -2458,14 +2301,15 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tHostProof\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8a\x02\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x8f\x02\n" +
 	"\tReadFrame\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\fR\x05reads\x12!\n" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12\x1c\n" +
 	"\tselection\x18\x04 \x01(\fR\tselection\x12)\n" +
-	"\x10includes_results\x18\x05 \x01(\bR\x0fincludesResults\x12\x18\n" +
-	"\atickets\x18\x06 \x01(\fR\atickets\x12 \n" +
+	"\x10includes_results\x18\x05 \x01(\bR\x0fincludesResults\x12\x1d\n" +
+	"\n" +
+	"is_delayed\x18\x06 \x01(\bR\tisDelayed\x12 \n" +
 	"\fis_key_check\x18\a \x01(\bR\n" +
 	"isKeyCheck\x12'\n" +
 	"\x0faccepts_updates\x18\b \x01(\bR\x0eacceptsUpdates\"\xaa\x01\n" +
@@ -2474,7 +2318,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x05query\x18\x02 \x01(\v2\x10.heptad.v1.QueryR\x05query\x125\n" +
 	"\vwatch_reads\x18\x03 \x03(\v2\x14.heptad.v1.WatchReadR\n" +
 	"watchReads\x12)\n" +
-	"\x10through_sequence\x18\x04 \x01(\x04R\x0fthroughSequence\"\xf7\x01\n" +
+	"\x10through_sequence\x18\x04 \x01(\x04R\x0fthroughSequence\"\xe5\x01\n" +
 	"\vFrameAnswer\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12!\n" +
 	"\fepoch_digest\x18\x02 \x01(\fR\vepochDigest\x12\x1a\n" +
@@ -2483,28 +2327,14 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\x05 \x01(\fR\n" +
 	"statements\x12\x18\n" +
-	"\aresults\x18\x06 \x01(\fR\aresults\x12\x10\n" +
-	"\x03mac\x18\a \x01(\fR\x03mac\x12'\n" +
+	"\aresults\x18\x06 \x01(\fR\aresults\x12'\n" +
 	"\x0fupdate_sequence\x18\f \x01(\x04R\x0eupdateSequence\"_\n" +
 	"\n" +
 	"ReadUpdate\x12!\n" +
 	"\fframe_number\x18\x01 \x01(\x04R\vframeNumber\x12.\n" +
 	"\x06answer\x18\x02 \x01(\v2\x16.heptad.v1.FrameAnswerR\x06answer\"=\n" +
 	"\tReadReply\x120\n" +
-	"\aanswers\x18\x01 \x03(\v2\x16.heptad.v1.FrameAnswerR\aanswers\"\xc6\x01\n" +
-	"\fRelayRequest\x12\x16\n" +
-	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12 \n" +
-	"\fsend_time_ns\x18\x02 \x01(\x03R\n" +
-	"sendTimeNs\x12#\n" +
-	"\rconnection_id\x18\x03 \x01(\x06R\fconnectionId\x12\x10\n" +
-	"\x03mac\x18\x04 \x01(\fR\x03mac\x12*\n" +
-	"\x05frame\x18\x05 \x01(\v2\x14.heptad.v1.ReadFrameR\x05frame\x12\x19\n" +
-	"\bis_cheap\x18\x06 \x01(\bR\aisCheap\"y\n" +
-	"\rRelayResponse\x12\x16\n" +
-	"\x06handle\x18\x01 \x01(\x04R\x06handle\x12 \n" +
-	"\fsend_time_ns\x18\x02 \x01(\x03R\n" +
-	"sendTimeNs\x12.\n" +
-	"\x06answer\x18\x03 \x01(\v2\x16.heptad.v1.FrameAnswerR\x06answer\"v\n" +
+	"\aanswers\x18\x01 \x03(\v2\x16.heptad.v1.FrameAnswerR\aanswers\"v\n" +
 	"\tWatchRead\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\"\n" +
 	"\rkey_or_prefix\x18\x02 \x01(\tR\vkeyOrPrefix\x12+\n" +
@@ -2528,7 +2358,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rhas_equal_set\x18\x02 \x01(\bR\vhasEqualSet\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
 	"\rsubscriptions\x18\x04 \x03(\rR\rsubscriptions\x12!\n" +
-	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\xbf\a\n" +
+	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\xcc\a\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -2554,8 +2384,8 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
 	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12+\n" +
-	"\x10issuer_admission\x18\x10 \x01(\fH\x00R\x0fissuerAdmission\x12\x17\n" +
-	"\ais_busy\x18\v \x01(\bR\x06isBusyB\x06\n" +
+	"\x10issuer_admission\x18\x10 \x01(\fH\x00R\x0fissuerAdmission\x12$\n" +
+	"\x0equeue_delay_ms\x18\v \x01(\rR\fqueueDelayMsB\x06\n" +
 	"\x04body\"W\n" +
 	"\n" +
 	"WriteReply\x12+\n" +
@@ -2649,7 +2479,7 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
@@ -2661,78 +2491,74 @@ var file_heptad_v1_client_proto_goTypes = []any{
 	(*FrameAnswer)(nil),       // 7: heptad.v1.FrameAnswer
 	(*ReadUpdate)(nil),        // 8: heptad.v1.ReadUpdate
 	(*ReadReply)(nil),         // 9: heptad.v1.ReadReply
-	(*RelayRequest)(nil),      // 10: heptad.v1.RelayRequest
-	(*RelayResponse)(nil),     // 11: heptad.v1.RelayResponse
-	(*WatchRead)(nil),         // 12: heptad.v1.WatchRead
-	(*Subscribe)(nil),         // 13: heptad.v1.Subscribe
-	(*Hints)(nil),             // 14: heptad.v1.Hints
-	(*WatchCheck)(nil),        // 15: heptad.v1.WatchCheck
-	(*WatchStatus)(nil),       // 16: heptad.v1.WatchStatus
-	(*ReplicaMessage)(nil),    // 17: heptad.v1.ReplicaMessage
-	(*WriteReply)(nil),        // 18: heptad.v1.WriteReply
-	(*Refusal)(nil),           // 19: heptad.v1.Refusal
-	(*StatusReport)(nil),      // 20: heptad.v1.StatusReport
-	(*MemberReport)(nil),      // 21: heptad.v1.MemberReport
-	(*Counter)(nil),           // 22: heptad.v1.Counter
-	(*LinkRequest)(nil),       // 23: heptad.v1.LinkRequest
-	(*LinkResponse)(nil),      // 24: heptad.v1.LinkResponse
-	(*DataKeyHint)(nil),       // 25: heptad.v1.DataKeyHint
-	(*BackupFetch)(nil),       // 26: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 27: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 28: heptad.v1.CertificateChain
-	(*Query)(nil),             // 29: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 30: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 31: heptad.v1.Binding
-	(*BackupPart)(nil),        // 32: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 33: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 34: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 35: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 36: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 37: heptad.v1.MemberKeys
+	(*WatchRead)(nil),         // 10: heptad.v1.WatchRead
+	(*Subscribe)(nil),         // 11: heptad.v1.Subscribe
+	(*Hints)(nil),             // 12: heptad.v1.Hints
+	(*WatchCheck)(nil),        // 13: heptad.v1.WatchCheck
+	(*WatchStatus)(nil),       // 14: heptad.v1.WatchStatus
+	(*ReplicaMessage)(nil),    // 15: heptad.v1.ReplicaMessage
+	(*WriteReply)(nil),        // 16: heptad.v1.WriteReply
+	(*Refusal)(nil),           // 17: heptad.v1.Refusal
+	(*StatusReport)(nil),      // 18: heptad.v1.StatusReport
+	(*MemberReport)(nil),      // 19: heptad.v1.MemberReport
+	(*Counter)(nil),           // 20: heptad.v1.Counter
+	(*LinkRequest)(nil),       // 21: heptad.v1.LinkRequest
+	(*LinkResponse)(nil),      // 22: heptad.v1.LinkResponse
+	(*DataKeyHint)(nil),       // 23: heptad.v1.DataKeyHint
+	(*BackupFetch)(nil),       // 24: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 25: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 26: heptad.v1.CertificateChain
+	(*Query)(nil),             // 27: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 28: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 29: heptad.v1.Binding
+	(*BackupPart)(nil),        // 30: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 31: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 32: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 33: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 34: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 35: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
 	5,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
-	13, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
-	15, // 3: heptad.v1.ClientMessage.watch_check:type_name -> heptad.v1.WatchCheck
-	26, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	27, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	11, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
+	13, // 3: heptad.v1.ClientMessage.watch_check:type_name -> heptad.v1.WatchCheck
+	24, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	25, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
 	2,  // 6: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
-	28, // 7: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
-	28, // 8: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	26, // 7: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
+	26, // 8: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
 	4,  // 9: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	29, // 10: heptad.v1.Read.query:type_name -> heptad.v1.Query
-	12, // 11: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
+	27, // 10: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	10, // 11: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
 	7,  // 12: heptad.v1.ReadUpdate.answer:type_name -> heptad.v1.FrameAnswer
 	7,  // 13: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
-	5,  // 14: heptad.v1.RelayRequest.frame:type_name -> heptad.v1.ReadFrame
-	7,  // 15: heptad.v1.RelayResponse.answer:type_name -> heptad.v1.FrameAnswer
-	30, // 16: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	31, // 17: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	31, // 18: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
-	9,  // 19: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
-	18, // 20: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
-	19, // 21: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
-	20, // 22: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
-	14, // 23: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	25, // 24: heptad.v1.ReplicaMessage.data_key_hint:type_name -> heptad.v1.DataKeyHint
-	16, // 25: heptad.v1.ReplicaMessage.watch_status:type_name -> heptad.v1.WatchStatus
-	8,  // 26: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
-	32, // 27: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	33, // 28: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	34, // 29: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	35, // 30: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
-	0,  // 31: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	21, // 32: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	22, // 33: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	36, // 34: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	37, // 35: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	28, // 36: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 14: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	29, // 15: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	29, // 16: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	9,  // 17: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
+	16, // 18: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
+	17, // 19: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
+	18, // 20: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
+	12, // 21: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
+	23, // 22: heptad.v1.ReplicaMessage.data_key_hint:type_name -> heptad.v1.DataKeyHint
+	14, // 23: heptad.v1.ReplicaMessage.watch_status:type_name -> heptad.v1.WatchStatus
+	8,  // 24: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
+	30, // 25: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	31, // 26: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	32, // 27: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	33, // 28: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	0,  // 29: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	19, // 30: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	20, // 31: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	34, // 32: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	35, // 33: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	26, // 34: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2761,7 +2587,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ClientMessage_AuditFetch)(nil),
 		(*ClientMessage_IssuerCheck)(nil),
 	}
-	file_heptad_v1_client_proto_msgTypes[16].OneofWrappers = []any{
+	file_heptad_v1_client_proto_msgTypes[14].OneofWrappers = []any{
 		(*ReplicaMessage_Binding)(nil),
 		(*ReplicaMessage_NextBinding)(nil),
 		(*ReplicaMessage_Epoch)(nil),
@@ -2786,7 +2612,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

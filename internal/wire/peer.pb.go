@@ -1599,7 +1599,6 @@ type PeerMessage struct {
 	//	*PeerMessage_NextMemberList
 	//	*PeerMessage_RepairRequest
 	//	*PeerMessage_RepairResponse
-	//	*PeerMessage_RelayBinding
 	Body          isPeerMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1840,15 +1839,6 @@ func (x *PeerMessage) GetRepairResponse() *RepairResponse {
 	return nil
 }
 
-func (x *PeerMessage) GetRelayBinding() *Binding {
-	if x != nil {
-		if x, ok := x.Body.(*PeerMessage_RelayBinding); ok {
-			return x.RelayBinding
-		}
-	}
-	return nil
-}
-
 type isPeerMessage_Body interface {
 	isPeerMessage_Body()
 }
@@ -1941,11 +1931,6 @@ type PeerMessage_RepairResponse struct {
 	RepairResponse *RepairResponse `protobuf:"bytes,41,opt,name=repair_response,json=repairResponse,proto3,oneof"`
 }
 
-type PeerMessage_RelayBinding struct {
-	// The first and only PeerMessage of a connection that then carries relayed reads (R8).
-	RelayBinding *Binding `protobuf:"bytes,20,opt,name=relay_binding,json=relayBinding,proto3,oneof"`
-}
-
 func (*PeerMessage_Binding) isPeerMessage_Body() {}
 
 func (*PeerMessage_BindingLapsed) isPeerMessage_Body() {}
@@ -1989,8 +1974,6 @@ func (*PeerMessage_NextMemberList) isPeerMessage_Body() {}
 func (*PeerMessage_RepairRequest) isPeerMessage_Body() {}
 
 func (*PeerMessage_RepairResponse) isPeerMessage_Body() {}
-
-func (*PeerMessage_RelayBinding) isPeerMessage_Body() {}
 
 var File_heptad_v1_peer_proto protoreflect.FileDescriptor
 
@@ -2119,8 +2102,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\"8\n" +
 	"\x0eRepairResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06values\x18\x02 \x01(\fR\x06values\"\x95\n" +
-	"\n" +
+	"\x06values\x18\x02 \x01(\fR\x06values\"\xda\t\n" +
 	"\vPeerMessage\x12.\n" +
 	"\abinding\x18\x01 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x12'\n" +
 	"\x0ebinding_lapsed\x18\x02 \x01(\bH\x00R\rbindingLapsed\x12+\n" +
@@ -2147,8 +2129,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x11snapshot_response\x18\x13 \x01(\v2\x1b.heptad.v1.SnapshotResponseH\x00R\x10snapshotResponse\x12E\n" +
 	"\x10next_member_list\x18\x1e \x01(\v2\x19.heptad.v1.NextMemberListH\x00R\x0enextMemberList\x12A\n" +
 	"\x0erepair_request\x18( \x01(\v2\x18.heptad.v1.RepairRequestH\x00R\rrepairRequest\x12D\n" +
-	"\x0frepair_response\x18) \x01(\v2\x19.heptad.v1.RepairResponseH\x00R\x0erepairResponse\x129\n" +
-	"\rrelay_binding\x18\x14 \x01(\v2\x12.heptad.v1.BindingH\x00R\frelayBindingB\x06\n" +
+	"\x0frepair_response\x18) \x01(\v2\x19.heptad.v1.RepairResponseH\x00R\x0erepairResponseB\x06\n" +
 	"\x04body*Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
@@ -2236,12 +2217,11 @@ var file_heptad_v1_peer_proto_depIdxs = []int32{
 	26, // 33: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
 	20, // 34: heptad.v1.PeerMessage.repair_request:type_name -> heptad.v1.RepairRequest
 	21, // 35: heptad.v1.PeerMessage.repair_response:type_name -> heptad.v1.RepairResponse
-	25, // 36: heptad.v1.PeerMessage.relay_binding:type_name -> heptad.v1.Binding
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_peer_proto_init() }
@@ -2274,7 +2254,6 @@ func file_heptad_v1_peer_proto_init() {
 		(*PeerMessage_NextMemberList)(nil),
 		(*PeerMessage_RepairRequest)(nil),
 		(*PeerMessage_RepairResponse)(nil),
-		(*PeerMessage_RelayBinding)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -776,15 +776,6 @@ func (m *PeerMessage_RepairResponse) CloneVT() isPeerMessage_Body {
 	return r
 }
 
-func (m *PeerMessage_RelayBinding) CloneVT() isPeerMessage_Body {
-	if m == nil {
-		return (*PeerMessage_RelayBinding)(nil)
-	}
-	r := new(PeerMessage_RelayBinding)
-	r.RelayBinding = m.RelayBinding.CloneVT()
-	return r
-}
-
 func (this *Block) EqualVT(that *Block) bool {
 	if this == that {
 		return true
@@ -1946,31 +1937,6 @@ func (this *PeerMessage_SnapshotResponse) EqualVT(thatIface isPeerMessage_Body) 
 		}
 		if q == nil {
 			q = &SnapshotResponse{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *PeerMessage_RelayBinding) EqualVT(thatIface isPeerMessage_Body) bool {
-	that, ok := thatIface.(*PeerMessage_RelayBinding)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.RelayBinding, that.RelayBinding; p != q {
-		if p == nil {
-			p = &Binding{}
-		}
-		if q == nil {
-			q = &Binding{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3817,27 +3783,6 @@ func (m *PeerMessage_SnapshotResponse) MarshalToSizedBufferVT(dAtA []byte) (int,
 	}
 	return len(dAtA) - i, nil
 }
-func (m *PeerMessage_RelayBinding) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *PeerMessage_RelayBinding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.RelayBinding != nil {
-		size, err := m.RelayBinding.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa2
-	}
-	return len(dAtA) - i, nil
-}
 func (m *PeerMessage_NextMemberList) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4660,18 +4605,6 @@ func (m *PeerMessage_SnapshotResponse) SizeVT() (n int) {
 	_ = l
 	if m.SnapshotResponse != nil {
 		l = m.SnapshotResponse.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *PeerMessage_RelayBinding) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.RelayBinding != nil {
-		l = m.RelayBinding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -8809,47 +8742,6 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &PeerMessage_SnapshotResponse{SnapshotResponse: v}
-			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayBinding", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*PeerMessage_RelayBinding); ok {
-				if err := oneof.RelayBinding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Binding{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &PeerMessage_RelayBinding{RelayBinding: v}
 			}
 			iNdEx = postIndex
 		case 30:
@@ -13053,47 +12945,6 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &PeerMessage_SnapshotResponse{SnapshotResponse: v}
-			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RelayBinding", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Body.(*PeerMessage_RelayBinding); ok {
-				if err := oneof.RelayBinding.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Binding{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Body = &PeerMessage_RelayBinding{RelayBinding: v}
 			}
 			iNdEx = postIndex
 		case 30:

@@ -11,40 +11,13 @@ import (
 // The parts of a frame that repeat per read are packed into bytes fields, so that they are hashed as they
 // are and decoded without allocation.
 
-// Sizes of the encodings.
-const (
-	RelayMACSize    = 16
-	RelayTicketSize = 1 + 8 + RelayMACSize
-	// StatementSize covers a RefusalReason, the last change and the digest of the result.
-	StatementSize = 1 + 8 + len(Digest{})
-)
+// StatementSize covers a RefusalReason, the last change and the digest of the result.
+const StatementSize = 1 + 8 + len(Digest{})
 
-const (
-	readsDomain       Domain = "frame-reads"
-	frameAnswerDomain Domain = "frame-answer"
-)
+const readsDomain Domain = "frame-reads"
 
 // ErrMalformedFrame reports a ReadFrame or FrameAnswer whose packed fields do not fit each other.
 var ErrMalformedFrame = errors.New("malformed frame")
-
-// RelayTicket lets a relay pass a frame to one member as if it had arrived on the client's own
-// connection to that member.
-type RelayTicket struct {
-	Member       uint8
-	ConnectionID uint64
-	// MAC covers the frame's number and reads.
-	MAC [RelayMACSize]byte
-}
-
-// Append appends RelayTicketSize bytes.
-func (t *RelayTicket) Append(output []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(output, t.Member), t.ConnectionID), t.MAC[:]...)
-}
-
-// DecodeRelayTicket requires RelayTicketSize bytes.
-func DecodeRelayTicket(input []byte) RelayTicket {
-	return RelayTicket{Member: input[0], ConnectionID: binary.BigEndian.Uint64(input[1:]), MAC: [RelayMACSize]byte(input[9:])}
-}
 
 // Statement is what one member says about one read. Answers match if their epochs and statements are equal (R3).
 type Statement [StatementSize]byte
@@ -76,16 +49,7 @@ func (a *FrameAnswer) GetStatement(position int) *Statement {
 	return (*Statement)(a.Statements[position*StatementSize:])
 }
 
-// ComputeDigest covers all that a relay must not change. The results are covered by their statements.
-func (a *FrameAnswer) ComputeDigest() Digest {
-	var numbers [16]byte
-	binary.BigEndian.PutUint64(numbers[:], a.Sequence)
-	binary.BigEndian.PutUint32(numbers[8:], uint32(len(a.EpochDigest)))
-	binary.BigEndian.PutUint32(numbers[12:], uint32(len(a.Selection)))
-	return ComputeDigest(frameAnswerDomain, numbers[:], a.EpochDigest, a.Selection, a.Statements)
-}
-
-// ComputeReadsDigest returns what a ticket covers besides the frame's number.
+// ComputeReadsDigest returns what must be equal in all uses of the frame's number.
 func (f *ReadFrame) ComputeReadsDigest() Digest { return ComputeDigest(readsDomain, f.Reads) }
 
 // IsBulk reports whether the frame may hold expensive reads.

@@ -62,7 +62,7 @@ func newRunCommand() *cobra.Command {
 	flags := run.Flags()
 	flags.StringVar(&targetName, "target", "heptad", fmt.Sprintf("the system under test, one of %v", targetNames))
 	flags.IntVar(&etcdClientCount, "etcd-clients", defaultEtcdClientCount, "etcd clients, each with one connection per member")
-	flags.IntVar(&floorServerCount, "floor-servers", 0, "echo servers per request; 1 is the client side of a relayed read (default: a quorum)")
+	flags.IntVar(&floorServerCount, "floor-servers", 0, "echo servers per request; 1 is the client side of a read through a gateway (default: a quorum)")
 	flags.StringVar(&launcher.Binary, "heptad-binary", "", "the heptad executable, from the same commit (default: build it from the current module)")
 	flags.StringVar(&launcher.ClusterDirectory, "cluster", "", "on separate machines: a copy of the provisioned `directory`")
 	return run

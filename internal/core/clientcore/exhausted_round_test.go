@@ -74,7 +74,6 @@ func TestReadWaitsForSlowMemberBesideForgingMembers(t *testing.T) {
 			t.Run(fmt.Sprintf("round_trip=%s/delay=%s", roundTrip, delay), func(t *testing.T) {
 				f := newFixture(t, roundTrip)
 				f.SetScript(replicatest.ForgeReplies, 5, 6)
-				f.SetRelayScript(func([]*wire.FrameAnswer) []*wire.FrameAnswer { return nil })
 				f.getReplyDelay = func(member int, request *wire.ClientMessage) time.Duration {
 					if member == slowMember && request.GetRead() != nil {
 						return delay

@@ -49,13 +49,13 @@ type fixture struct {
 	roundTrip time.Duration
 	// getReplyDelay, if set, returns how long a reply takes beyond roundTrip.
 	getReplyDelay func(member int, request *wire.ClientMessage) time.Duration
-	// isBusy, if not nil, decides whether a reply keeps its is_busy.
-	isBusy     func() bool
-	replyDelay time.Duration // Of the request that a replica is handling.
-	links      [7]*testLink
-	isDown     [7]bool
-	dialCount  int
-	sent       []sentMessage
+	// callerTimeout, if not zero, gives each new request a deadline.
+	callerTimeout time.Duration
+	replyDelay    time.Duration // Of the request that a replica is handling.
+	links         [7]*testLink
+	isDown        [7]bool
+	dialCount     int
+	sent          []sentMessage
 	// omitsBinding is set for a member whose connections end at a holder of only its channel key.
 	omitsBinding [7]bool
 	// uplink and downlink, if set, limit the bandwidth of the host.
@@ -253,8 +253,6 @@ func (l *testLink) Queue(messages ...wire.Encodable) error {
 	return nil
 }
 
-func (l *testLink) Flush() {}
-
 func (l *testLink) Close() {
 	if f := l.fixture; !l.isClosed {
 		l.isClosed = true
@@ -266,9 +264,6 @@ func (l *testLink) deliverReply(message *wire.ReplicaMessage) {
 	f := l.fixture
 	if f.omitsBinding[l.member] && message.GetBinding() != nil {
 		return
-	}
-	if f.isBusy != nil {
-		message.IsBusy = message.IsBusy && f.isBusy()
 	}
 	if message.RequestId&openSessionFlag != 0 && !l.hasSession {
 		if l.hasSession = message.GetRefusal() == nil; !l.hasSession {
@@ -299,7 +294,7 @@ func (f *fixture) stopMembers(members ...int) {
 	f.runFor(0)
 }
 
-// request is the owner of one read or write. One that the host refuses is done at once.
+// request is the owner of one read or write.
 type request struct {
 	read                *clientcore.Read
 	write               *clientcore.Write
@@ -318,11 +313,17 @@ func (r *request) IsAbandoned() bool {
 	return r.isAbandoned
 }
 
+func (f *fixture) setOwner(started *clientcore.Operation, owner *request) {
+	started.Owner = owner
+	if f.callerTimeout != 0 {
+		started.CallerDeadline = f.now.Add(f.callerTimeout)
+	}
+}
+
 func (f *fixture) startRead(session *clientcore.Session, query *wire.Query) *request {
 	owner := &request{read: &clientcore.Read{Message: wire.Read{Query: query}}, startTime: f.now}
-	owner.read.Owner = owner
-	owner.err = f.host.StartRead(f.now, session, owner.read, false)
-	owner.isDone = owner.err != nil
+	f.setOwner(&owner.read.Operation, owner)
+	f.host.StartRead(f.now, session, owner.read, false)
 	f.applyEffects()
 	return owner
 }
@@ -334,12 +335,8 @@ func (f *fixture) startGet(session *clientcore.Session) *request {
 func (f *fixture) startOperation(session *clientcore.Session, step *wire.Operation, isCommand bool) *request {
 	transaction := wire.Encode(&wire.Transaction{Operations: []*wire.Operation{step}})
 	owner := &request{write: &clientcore.Write{Transaction: transaction, Deadline: f.now.Add(time.Minute), IsCommand: isCommand}, startTime: f.now}
-	if owner.write.Owner = owner; !isCommand {
-		owner.err = f.host.CheckWriteLoad(f.now, session)
-	}
-	if owner.isDone = owner.err != nil; !owner.isDone {
-		f.host.StartWrite(f.now, session, owner.write)
-	}
+	f.setOwner(&owner.write.Operation, owner)
+	f.host.StartWrite(f.now, session, owner.write)
 	f.applyEffects()
 	return owner
 }

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// minTimeout is long for a local network, because a host cannot tell a late relay from its own pauses.
+	// minTimeout is long for a local network, because a host cannot tell a late member from its own pauses.
 	minTimeout = 20 * time.Millisecond
 	// signatureCacheCapacity covers the blocks for which one host has frames in flight.
 	signatureCacheCapacity = 64
@@ -51,8 +51,6 @@ type Config struct {
 	HostKey signature.Signer
 	// Seed must be secret, because it hides each write from the holders of its neighbours' receipts.
 	Seed [32]byte
-	// HasDirectReads sends each frame of reads to all replicas instead of through one of them (R8).
-	HasDirectReads bool
 }
 
 // Statistics converts to client.Statistics, which documents the fields.
@@ -67,7 +65,7 @@ type Statistics struct {
 	OutvotedReadReplyCount, OutvotedWriteReplyCount                                              uint64
 	UnconfirmedReadCount                                                                         uint64
 	UntrustedServerCount, InvalidBindingCount                                                    uint64
-	ForgedRelayedAnswerCount                                                                     uint64
+	ForgedRecordCount                                                                            uint64
 }
 
 // MemberCounters converts to client.MemberCounters, which documents the fields.
@@ -100,8 +98,6 @@ type DataKeyHint struct {
 type Effects struct {
 	// Completed operations have their result or error.
 	Completed []*Operation
-	// Unflushed have queued messages.
-	Unflushed []Sender
 	Dials     []Dial
 	Hints     []Hints
 	// DataKeyHints need no action for correctness.
@@ -125,8 +121,8 @@ type Host struct {
 	messageBytes int
 	effects      Effects
 
-	links                []*link // By member.
-	connected, unflushed quorum.MemberSet
+	links     []*link // By member.
+	connected quorum.MemberSet
 	// authenticated have accepted a session on their current connection.
 	authenticated quorum.MemberSet
 	// selectors has one entry per lane of reads, whose frames take very different times.
@@ -136,8 +132,6 @@ type Host struct {
 	lastRequestID uint64
 	lastEpoch     *membership.Epoch // Lets all connections share one decoded record.
 	budget        retryBudget
-	// admissionPhase is drawn at the first overload, so that the hosts of an overloaded cluster take turns.
-	admissionPhase time.Duration
 	// completionTime is that of the last operation of any session.
 	completionTime time.Time
 
@@ -167,11 +161,10 @@ func NewHost(config Config) *Host {
 	h.random = rand.New(h.source)
 	h.selectors[smallReads].MinTimeout, h.selectors[bulkReads].MinTimeout = minTimeout, minTimeout*quorum.BulkTimeoutFactor
 	for kind := range companyWrites {
-		h.lanes = append(h.lanes, &lane{kind: kind})
+		h.lanes = append(h.lanes, newLane(kind))
 	}
 	h.setMembers(config.Members)
-	voters := config.Members.GetVoters()
-	h.reads.homeRelay, h.reads.spareRelay = voters[h.random.IntN(len(voters))], voters[h.random.IntN(len(voters))]
+	h.reads.firstSpareSource = h.random.IntN(config.Members.GetMemberCount())
 	return h
 }
 
@@ -200,20 +193,15 @@ func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 	for _, current := range h.lanes {
 		if current.outstandingCount > 0 {
 			h.dispatchLane(current)
+			h.refuseDeferred(current)
 		}
 	}
 	h.scheduleFrameTimers()
 	if hasDemand {
 		h.maintainLinks()
 	}
-	for member := range h.unflushed.All() {
-		if conn := h.links[member].conn; conn != nil {
-			h.effects.Unflushed = append(h.effects.Unflushed, conn.Sender)
-		}
-	}
 	clear(effects.Completed)
-	clear(effects.Unflushed)
-	h.unflushed, h.effects, *effects = 0, Effects{Completed: effects.Completed[:0], Unflushed: effects.Unflushed[:0]}, h.effects
+	h.effects, *effects = Effects{Completed: effects.Completed[:0]}, h.effects
 }
 
 // FindOwnMember returns the member index of the first session's company, or -1.

@@ -44,7 +44,7 @@ func (f *fixture) delayAllExcept(fastMember int) {
 	}
 }
 
-func TestMemberThatSkipsReadsDoesNotThrottleDirectFrames(t *testing.T) {
+func TestMemberThatSkipsReadsDoesNotThrottleSmallFrames(t *testing.T) {
 	const roundTrip = 20 * time.Millisecond
 	for _, liar := range allMembers {
 		f := newFixture(t, roundTrip)
@@ -56,11 +56,11 @@ func TestMemberThatSkipsReadsDoesNotThrottleDirectFrames(t *testing.T) {
 	}
 }
 
-func TestNearestRelayIsAvoidedAfterItFails(t *testing.T) {
+func TestNearestSourceIsAvoidedAfterItFails(t *testing.T) {
 	const roundTrip, liar = 6 * time.Millisecond, 3
 	f := newFixture(t, roundTrip)
 	f.reconnectNearby(liar)
-	require.Equal(t, liar, f.findRelay())
+	require.Equal(t, liar, f.findSource())
 	f.SetScript(replicatest.RefuseRequests, liar)
 	f.getReplyDelay = func(member int, _ *wire.ClientMessage) time.Duration {
 		if member == liar {
@@ -93,4 +93,11 @@ func TestMemberThatSkipsReadsDoesNotThrottleBulkFrames(t *testing.T) {
 	reads := f.startRepeatedly(200, 0, func() *request { return f.startValueRead(testKey) })
 	f.requireSuccess(reads...)
 	require.Less(t, findMaxLatency(reads), 10*roundTrip)
+}
+
+// findSource returns the member that the host asks for results.
+func (f *fixture) findSource() int {
+	f.sent = nil
+	f.requireSuccess(f.startDefaultGet())
+	return f.sent[slices.IndexFunc(f.sent, func(message sentMessage) bool { return message.GetRead().GetIncludesResults() })].member
 }

@@ -58,6 +58,8 @@ type Owner interface {
 // Operation is the part that reads, writes and calls share.
 type Operation struct {
 	Owner Owner
+	// CallerDeadline, if not zero, is when the owner will cancel the operation.
+	CallerDeadline time.Time
 	// Err is set at the completion of an operation that has no result.
 	Err error
 
@@ -68,21 +70,12 @@ type Operation struct {
 	startTime time.Time
 	// position is nil unless the operation waits in its session's flow.
 	position fairqueue.Position
-	// isRefusable is set for a read that is not exempt.
-	isRefusable, isDone bool
-	// followsCompletion is set for a read that started right after a completion in its session.
-	followsCompletion bool
+	// isRefusable is set for a read that is not exempt, and for a write that is not a command.
+	isRefusable, wasDeferred, isDone bool
 }
 
 // IsDone reports that the operation has completed or was canceled.
 func (o *Operation) IsDone() bool { return o.isDone }
-
-func (o *Operation) getTransactionBytes() int {
-	if o.write == nil {
-		return 0
-	}
-	return len(o.write.Transaction)
-}
 
 func (o *Operation) getFlow() *operationFlow { return &o.session.flows[o.lane.kind] }
 
@@ -94,10 +87,12 @@ type lane struct {
 	queue operationFlow
 	// outstandingCount covers the operations that wait and those in frames.
 	outstandingCount, queuedCount, frameCount int
-	// outstandingBytes is the size of their transactions.
-	outstandingBytes int
-	isCongested      bool
-	overload         overloadDetector
+	isCongested                               bool
+	load                                      laneLoad
+	// maxFrameLength follows the replicas' queueing delay.
+	maxFrameLength int
+	// deferred holds the requests that wait for the end of an overload, oldest first.
+	deferred []*Operation
 	// sendTime is that of the last frame.
 	sendTime time.Time
 	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.
@@ -110,16 +105,14 @@ type lane struct {
 	isProbing bool
 }
 
+func newLane(kind laneKind) *lane { return &lane{kind: kind, maxFrameLength: wire.MaxFrameLength} }
+
 func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
 	o.session, o.lane, o.startTime = session, target, h.now
 	h.recordUse(session)
-	if session.unreplacedCount > 0 {
-		session.unreplacedCount--
-	} else {
-		session.growthTime = h.now
-	}
+	target.load.balance += arrivalWeight
+	target.load.addToSession(session, arrivalWeight)
 	target.outstandingCount++
-	target.outstandingBytes += o.getTransactionBytes()
 	target.queuedCount++
 	o.position = o.getFlow().PushBack(o)
 }
@@ -149,7 +142,6 @@ func (h *Host) Cancel(o *Operation) {
 	default:
 		o.leaveQueue()
 		o.lane.outstandingCount--
-		o.lane.outstandingBytes -= o.getTransactionBytes()
 	}
 	o.isDone = true
 }
@@ -157,11 +149,7 @@ func (h *Host) Cancel(o *Operation) {
 func (h *Host) completeOperation(o *Operation, err error) {
 	if !o.isDone {
 		h.Cancel(o)
-		if !h.followsCompletion(o.session) {
-			o.session.unreplacedCount = 0
-		}
-		o.session.unreplacedCount++
-		o.Err, o.session.completionTime, h.completionTime, h.effects.Completed = err, h.now, h.now, append(h.effects.Completed, o)
+		o.Err, h.completionTime, h.effects.Completed = err, h.now, append(h.effects.Completed, o)
 	}
 }
 
@@ -178,10 +166,12 @@ func (h *Host) peekOperation(source *lane) *Operation {
 		switch next, _ := source.queue.Peek(); {
 		case next.session.isClosed:
 			h.completeOperation(next, ErrClosed)
-		case h.isStale(next):
-			h.completeOperation(next, ErrOverloaded)
 		case next.Owner.IsAbandoned():
 			next.leaveQueue()
+		case h.cannotMeetDeadline(next):
+			h.completeOperation(next, ErrOverloaded)
+		case h.shouldDefer(next):
+			next.deferOperation()
 		default:
 			return next
 		}
@@ -192,6 +182,7 @@ func (h *Host) peekOperation(source *lane) *Operation {
 // takeOperation moves the result of peekOperation into a frame.
 func (o *Operation) takeOperation(byteCount int) {
 	o.getFlow().Charge(int64(byteCount + operationOverheadBytes))
+	o.lane.load.addToSession(o.session, departureWeight)
 	o.leaveQueue()
 }
 
@@ -226,6 +217,9 @@ func (h *Host) canSendFrame(current *lane) bool {
 
 // dispatchLane sends nothing without a quorum of connections, so the backlog later leaves in full frames.
 func (h *Host) dispatchLane(current *lane) {
+	if current.load.isOverloaded() && !h.isServing(current) {
+		current.load = laneLoad{}
+	}
 	if !h.IsQuorumConnected() {
 		return
 	}
@@ -239,25 +233,18 @@ func (h *Host) dispatchLane(current *lane) {
 	for !current.isBlocked && h.canSendFrame(current) {
 		// A second peek could find the operation abandoned, and leave the frame empty.
 		first := h.peekOperation(current)
+		if first == nil && current.frameCount == 0 { // No completion would resume one.
+			current.resumeDeferred(1)
+			first = h.peekOperation(current)
+		}
 		if first == nil || !h.isFrameDue(current) {
 			return
 		}
 		if current.kind >= commands {
 			h.sendWriteFrame(current, first)
-		} else if !h.sendReadFrame(current, first) {
-			return
+		} else {
+			h.sendReadFrame(current, first)
 		}
 		current.frameCount, current.sendTime = current.frameCount+1, h.now
 	}
-}
-
-// recordFrame takes a frame that was answered, and the start of its oldest operation.
-func (h *Host) recordFrame(current *lane, sendTime, startTime time.Time, isFull, isBusy bool) {
-	// A write takes up to four round trips.
-	floor := 4 * h.roundTrip
-	current.frameDuration = h.now.Sub(sendTime)
-	current.isCongested, current.isBlocked, current.isProbing = h.hasWaitedInQueue(sendTime), false, false
-	current.overload.recordFrame(h.now, h.now.Sub(sendTime)-floor, h.now.Sub(startTime)-floor, isFull, isBusy, current.outstandingCount)
-	h.budget.recordSuccess()
-	current.overload.countNetworkFrame(h.now.Sub(sendTime) - floor)
 }

@@ -72,7 +72,6 @@ func TestWindowCoversWideAreaRoundTrip(t *testing.T) {
 	reads := f.startRepeatedly(100, 2*time.Millisecond, f.startDefaultGet)
 	f.requireSuccess(reads...)
 	require.Equal(t, roundTrip, findMaxLatency(reads))
-	require.False(t, slices.ContainsFunc(f.listReadFrames(), isRelayed), "a relay would add a hop")
 
 	f = newFixture(t, 10*roundTrip)
 	f.startRepeatedly(100, 2*time.Millisecond, f.startDefaultGet)

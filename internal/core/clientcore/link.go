@@ -44,10 +44,9 @@ var (
 	errMembersChanged = errors.New("the member list has changed")
 )
 
-// Sender is the sending half of a connection, as *transport.Conn documents it.
+// Sender is the sending half of a channel. Neither method blocks, and Queue fails if too much waits.
 type Sender interface {
 	Queue(messages ...wire.Encodable) error
-	Flush()
 	Close()
 }
 
@@ -57,7 +56,7 @@ type Connection struct {
 	Exporter channel.Exporter
 	// Members is that of the Dial.
 	Members *membership.MemberList
-	// RoundTrip is the duration of the TCP handshake. That of the TLS handshake also covers proxies.
+	// RoundTrip is that of the first flight of the handshake.
 	RoundTrip, HandshakeDuration time.Duration
 	// HasBacklog, if set, reports that earlier messages are known not to have reached the replica yet.
 	HasBacklog func(now time.Time) bool
@@ -72,7 +71,6 @@ type replyHandler interface {
 type connection struct {
 	Connection
 	hostProof   *wire.HostProof
-	relayKey    channel.RelayKey
 	connectTime time.Time
 	// pending holds the requests that await a reply, and sessions those that were proved.
 	pending  map[uint64]replyHandler
@@ -105,11 +103,6 @@ type link struct {
 	calls []*Call
 	// roundTrip is the shortest of the latest connection.
 	roundTrip time.Duration
-	// ticketTime, while it lies ahead, keeps the member out of relayed frames.
-	ticketTime time.Time
-	// congestionTime is that of the member's last answer to reads that waited in a queue, and busyTime that of
-	// the last one with is_busy.
-	congestionTime, busyTime time.Time
 	// lastErr is the member's last failure, for error messages.
 	lastErr  error
 	counters MemberCounters
@@ -144,7 +137,7 @@ func (h *Host) maintainLinks() {
 
 // sendMessage requires a connection. A replica that does not read loses it, which fails its requests.
 func (h *Host) sendMessage(l *link, message *wire.ClientMessage) {
-	if h.unflushed.Add(l.member); l.conn.Sender.Queue(message) != nil {
+	if l.conn.Sender.Queue(message) != nil {
 		l.conn.Sender.Close()
 	}
 }
@@ -195,7 +188,7 @@ func (h *Host) HandleConnected(now time.Time, member int, established Connection
 	l := h.links[member]
 	l.lastErr, l.dialedMembers, l.conn = nil, nil, &connection{
 		Connection: established, connectTime: now, pending: map[uint64]replyHandler{}, sessions: map[uint32]*Session{},
-		hostProof: established.Exporter.SignConnection(h.config.ClusterID, h.config.HostKey), relayKey: established.Exporter.DeriveRelayKey(),
+		hostProof: established.Exporter.SignConnection(h.config.ClusterID, h.config.HostKey),
 	}
 	h.connected.Add(member)
 	l.roundTrip = 0 // The route may have changed.
@@ -268,9 +261,6 @@ func (h *Host) closeLink(l *link, cause error) {
 	}
 	for _, session := range conn.sessions {
 		session.forgetConnection(l.member)
-	}
-	for _, frame := range h.reads.frames {
-		frame.ticketed.Remove(l.member) // Its MAC would be under the old key.
 	}
 	for _, id := range slices.Sorted(maps.Keys(conn.pending)) {
 		conn.pending[id].handleReply(h, l, nil, cause)

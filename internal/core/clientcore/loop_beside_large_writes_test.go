@@ -5,10 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestRefusalsOfLoopBesideLargeWritesEndAfterFlood(t *testing.T) {
@@ -18,14 +15,10 @@ func TestRefusalsOfLoopBesideLargeWritesEndAfterFlood(t *testing.T) {
 	var startNextWrite func()
 	startNextWrite = func() {
 		f.sent = nil
-		write := f.startWrite(large, testKey, value)
-		if write.onCompletion = startNextWrite; write.isDone {
-			f.scheduleEvent(250*time.Millisecond, startNextWrite)
-		}
+		f.startWrite(large, testKey, value).onCompletion = startNextWrite
 	}
 	for range largeWriteCount {
 		f.scheduleEvent(time.Second, startNextWrite)
 	}
-	duration := f.measureRefusalsAfterFlood(500, func(session *clientcore.Session) *request { return f.startWrite(session, testKey, "value") })
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, duration, 10*time.Second) })
+	f.requireLoopIsServedAfterFlood(500, func(session *clientcore.Session) *request { return f.startWrite(session, testKey, "value") })
 }

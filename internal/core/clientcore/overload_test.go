@@ -16,6 +16,7 @@ import (
 const (
 	slowFrameDelay = 100 * time.Millisecond
 	floodInterval  = 200 * time.Microsecond
+	callerTimeout  = 6 * time.Second
 )
 
 // runForEachKind passes a function that starts a read, and then one that starts a write.
@@ -23,11 +24,13 @@ func runForEachKind(t *testing.T, test func(t *testing.T, f *fixture, start func
 	t.Run("reads", func(t *testing.T) {
 		t.Parallel()
 		f := newFixture(t, localRoundTrip)
+		f.callerTimeout = callerTimeout
 		test(t, f, f.startGet)
 	})
 	t.Run("writes", func(t *testing.T) {
 		t.Parallel()
 		f := newFixture(t, localRoundTrip)
+		f.callerTimeout = callerTimeout
 		test(t, f, func(session *clientcore.Session) *request { return f.startWrite(session, testKey, "value") })
 	})
 }
@@ -50,15 +53,16 @@ func TestOverloadIsRefusedAndEndsWithItsCause(t *testing.T) {
 		startRequest := func() *request { return start(f.session) }
 		f.delayReplies(slowFrameDelay)
 		requests := f.startRepeatedly(4*requestsPerSecond, floodInterval, startRequest)
-		lastSecond := listAdmitted(t, requests[3*requestsPerSecond:])
-		f.delayReplies(0)
-		f.requireSuccess(listAdmitted(t, requests)...)
-		require.InDelta(t, wire.MaxFrameLength*int(time.Second/slowFrameDelay), len(lastSecond), 400, "refusals must leave the capacity in use")
-		require.Less(t, findMaxLatency(lastSecond), 4*slowFrameDelay)
+		answered := slices.DeleteFunc(slices.Clone(requests[2*requestsPerSecond:3*requestsPerSecond]), func(started *request) bool { return !started.isDone || started.err != nil })
+		require.InDelta(t, wire.MaxFrameLength*int(time.Second/slowFrameDelay), len(answered), 400, "the capacity must stay in use")
+		require.Less(t, findMaxLatency(answered), 4*slowFrameDelay)
+		require.Less(t, len(listAdmitted(t, requests)), len(requests))
 
-		later := f.startRepeatedly(100, floodInterval, startRequest)
+		f.delayReplies(0)
+		later := f.startRepeatedly(requestsPerSecond, floodInterval, startRequest)[requestsPerSecond-100:]
 		f.requireSuccess(later...)
 		require.Less(t, findMaxLatency(later), time.Millisecond)
+		f.requireSuccess(listAdmitted(t, requests)...)
 	})
 }
 
@@ -72,22 +76,36 @@ func TestStallIsNoOverload(t *testing.T) {
 	})
 }
 
-// A replica with spare capacity also waits for a processor now and then.
-func TestSlowNetworkIsNoOverloadUnlessMostFramesAreBusy(t *testing.T) {
-	for busyDuration, isRefusalExpected := range map[time.Duration]bool{0: false, 250 * time.Millisecond: false, time.Second: true} {
-		t.Run(busyDuration.String(), func(t *testing.T) {
-			runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
-				startTime := f.now
-				f.isBusy = func() bool { return f.now.Sub(startTime)%time.Second < busyDuration }
-				f.delayReplies(600 * time.Millisecond)
-				requests := f.startRepeatedly(150, 33*time.Millisecond, func() *request { return start(f.session) })
-				f.waitForCompletion(requests...)
-				admitted := listAdmitted(t, requests)
-				f.requireSuccess(admitted...)
-				require.Equal(t, isRefusalExpected, len(admitted) < len(requests))
-			})
-		})
+func TestSlowNetworkIsNoOverload(t *testing.T) {
+	runForEachKind(t, func(_ *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		f.delayReplies(600 * time.Millisecond)
+		f.requireSuccess(f.startRepeatedly(150, 33*time.Millisecond, func() *request { return start(f.session) })...)
+	})
+}
+
+func TestL2BacklogIsRefusedOnlyBeyondItsDeadline(t *testing.T) {
+	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
+		f.callerTimeout = time.Second
+		f.delayReplies(slowFrameDelay)
+		requests := f.startRepeatedly(3000, 0, func() *request { return start(f.session) })
+		f.waitForCompletion(requests...)
+		require.LessOrEqual(t, findMaxLatency(requests), f.callerTimeout)
+		require.Greater(t, len(listAdmitted(t, requests)), 8*wire.MaxFrameLength)
+	})
+}
+
+// The revocation of a signing key and a suspension begin with this read.
+func TestL2MembershipReadIsNeverRefused(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.callerTimeout = callerTimeout
+	f.delayReplies(400 * time.Millisecond)
+	var floodReads, membershipReads []*request
+	for range 20 {
+		floodReads = append(floodReads, f.startRepeatedly(50, 10*time.Millisecond, func() *request { return f.startValueRead(testKey) })...)
+		membershipReads = append(membershipReads, f.startRead(f.session, &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}}))
 	}
+	require.Less(t, len(listAdmitted(t, floodReads)), len(floodReads), "expected an overload")
+	f.requireSuccess(membershipReads...)
 }
 
 func TestBulkCallerIsSlowedButNotRefused(t *testing.T) {
@@ -121,7 +139,7 @@ func TestLightSessionIsServedBesideFlood(t *testing.T) {
 		light := f.openSession(0, "light")
 		f.delayReplies(slowFrameDelay)
 		var floodRequests, lightRequests []*request
-		for range 10 {
+		for range 15 {
 			floodRequests = append(floodRequests, f.startRepeatedly(1150, floodInterval, func() *request { return start(f.session) })...)
 			lightRequests = append(lightRequests, start(light))
 		}
@@ -135,6 +153,7 @@ func TestLightSessionIsServedBesideFlood(t *testing.T) {
 func TestRetryBudgetBoundsTrafficAndRefillsWithTime(t *testing.T) {
 	runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
 		const outageSeconds, burstCount, retriesPerSecond, windowCount = 20, 8, 4, 4
+		f.callerTimeout = completionTimeout
 		f.SetScript(func(request *wire.ClientMessage, _ *wire.ReplicaMessage) *wire.ReplicaMessage {
 			return replicatest.BuildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
 		}, allMembers...)
@@ -152,22 +171,9 @@ func TestRetryBudgetBoundsTrafficAndRefillsWithTime(t *testing.T) {
 	})
 }
 
-func TestSlowFramesThatAreNotFullLimitAdmissionToOneInterval(t *testing.T) {
-	const interval, readsPerSecond = 5 * time.Millisecond, 200
-	for delay, expectedShare := range map[time.Duration]float64{140 * time.Millisecond: 0.29, 160 * time.Millisecond: 0.22, 290 * time.Millisecond: 0.075} {
-		f := newFixture(t, localRoundTrip)
-		f.startShortage(f.startDefaultGet)
-		f.delayReplies(delay)
-		reads := f.startRepeatedly(8*readsPerSecond, interval, f.startDefaultGet)[5*readsPerSecond:]
-		require.InDelta(t, expectedShare, float64(len(listAdmitted(t, reads)))/float64(len(reads)), 0.02, "delay=%s", delay)
-		intervals := slices.CompactFunc(reads, func(first, second *request) bool { return (first.err == nil) == (second.err == nil) })
-		require.LessOrEqual(t, len(intervals), 2*3+1, "delay=%s", delay)
-	}
-}
-
-func TestFrameIsCopiedToAtMostFOtherRelaysWhileAllAreSilent(t *testing.T) {
+func TestFrameIsNotCopiedWhileAllMembersAreSilent(t *testing.T) {
 	f := newFixture(t, localRoundTrip)
 	f.delayReplies(500 * time.Millisecond)
 	f.requireSuccess(f.startDefaultGet())
-	require.Len(t, f.listReadFrames(), 3)
+	require.Len(t, f.listReadFrames(), 1)
 }

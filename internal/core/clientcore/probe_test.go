@@ -99,16 +99,3 @@ func TestProbeWithoutQuorumFailsAndDials(t *testing.T) {
 	f.requireSuccess(owner)
 	require.Equal(t, len(allMembers), probe.Compared.GetCount())
 }
-
-func TestAlteredRelayedAnswerNamesNoMember(t *testing.T) {
-	f := newFixture(t, localRoundTrip)
-	f.SetRelayScript(func(answers []*wire.FrameAnswer) []*wire.FrameAnswer {
-		answers[1].Statements[0] ^= 1
-		return answers
-	})
-	f.requireSuccess(f.startRepeatedly(20, time.Millisecond, f.startDefaultGet)...)
-	require.NotZero(t, f.host.GetStatistics().ForgedRelayedAnswerCount)
-	for _, counters := range f.host.GetMemberCounters() {
-		require.Zero(t, counters.OutvotedCount+counters.ForgedCount, counters.Name)
-	}
-}

@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,28 +21,22 @@ const (
 	maxExtraLifetime = 8 * time.Second
 	// maxRetainedFramingBytes bounds the rest of a reply that a result may keep alive.
 	maxRetainedFramingBytes = 4 << 10
-	noRelay                 = -1
 )
 
 var notAdmittedDigest = operation.ComputeResultDigest(wire.Encode(&wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}))
 
-// readFrame is one attempt at a group of reads: through a relay, or directly.
+// readFrame is one attempt at a group of reads.
 type readFrame struct {
 	lane     *lane
 	selector *quorum.Selector
 	reads    []*Read
 	message  wire.ReadFrame
 	round    quorum.ReadRound
-	relay    int
-	// firstSource is the member that a direct frame first asks for the results.
+	// firstSource is the member that the frame first asks for the results.
 	firstSource int
 	// probe is set for a frame that holds nothing else, and is outside its lane's window.
-	probe *Probe
-	// ticketed have a ticket under the key of their current connection.
-	ticketed quorum.MemberSet
-	busy     quorum.MemberSet
-	// omitsMember reports that a member has no ticket because of link.ticketTime, which may be why the relay is late.
-	omitsMember bool
+	probe  *Probe
+	delays queueDelays
 	// overdue owed an answer when the frame was last late although q members had answered.
 	overdue  quorum.MemberSet
 	requests []sentRequest
@@ -54,10 +47,9 @@ type readFrame struct {
 	// replyBytes is the size of the longest reply.
 	replyBytes int
 
-	// startTime is that of the oldest read.
-	startTime, sendTime, deadline, expiryTime time.Time
-	timeout                                   time.Duration
-	isFull, wasLate                           bool
+	sendTime, deadline, expiryTime time.Time
+	timeout                        time.Duration
+	wasLate                        bool
 	// isInWindow lasts until the frame has failed, is late or has settled its reads. isOver frames are removed.
 	isInWindow, isOver bool
 }
@@ -70,13 +62,13 @@ func (h *Host) newReadFrame(source *lane) *readFrame {
 	sizeClass := source.kind.getSizeClass()
 	timeout := h.selectors[sizeClass].GetTimeout()
 	state.lastNumbers[sizeClass]++
-	reads, tickets := frame.message.Reads[:0], frame.message.Tickets[:0]
+	reads := frame.message.Reads[:0]
 	*frame = readFrame{
-		lane: source, selector: &h.selectors[sizeClass], reads: frame.reads[:0], round: frame.round, relay: noRelay, requests: frame.requests[:0], epochs: frame.epochs[:0],
-		credentialVersion: h.credentialVersion, startTime: h.now, sendTime: h.now, timeout: timeout, deadline: h.now.Add(timeout),
+		lane: source, selector: &h.selectors[sizeClass], reads: frame.reads[:0], round: frame.round, requests: frame.requests[:0], epochs: frame.epochs[:0],
+		credentialVersion: h.credentialVersion, sendTime: h.now, timeout: timeout, deadline: h.now.Add(timeout),
 		expiryTime: h.now.Add(minFrameLifetime + lifetimeTimeoutFactor*timeout + min(2*source.frameDuration, maxExtraLifetime)), isInWindow: true,
 	}
-	frame.message.Number, frame.message.Reads, frame.message.Tickets = 2*state.lastNumbers[sizeClass]+uint64(sizeClass), reads, tickets
+	frame.message.Number, frame.message.Reads = 2*state.lastNumbers[sizeClass]+uint64(sizeClass), reads
 	frame.message.IsKeyCheck = source.kind == keyChecks
 	frame.message.AcceptsUpdates = source.kind == smallReads && h.roundTrip > minUpdateRoundTrip
 	state.frames = append(state.frames, frame)
@@ -114,10 +106,10 @@ func (h *Host) sendRoundRequests(frame *readFrame) (hasSentAll bool) {
 	return unreachable == 0
 }
 
-// extendReadFrames offers a new connection to the direct frames that still need answers.
+// extendReadFrames offers a new connection to the frames that still need answers.
 func (h *Host) extendReadFrames(l *link) {
 	for _, frame := range h.reads.frames {
-		if frame.relay == noRelay && frame.isInWindow {
+		if frame.isInWindow {
 			for _, read := range frame.reads {
 				h.openSession(l, read.session)
 			}
@@ -131,17 +123,13 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 		return
 	}
 	answers := message.GetReadReply().GetAnswers()
-	if f.replyBytes = max(f.replyBytes, h.messageBytes); message.GetIsBusy() {
-		f.busy.Add(l.member)
-	}
-	if err == nil && h.hasWaitedInQueue(f.sendTime) {
-		l.recordCongestion(h.now, message.IsBusy)
-	}
-	if err == nil && (len(answers) == 0 || f.relay == noRelay && (len(answers) > 1 || int(answers[0].GetMember()) != l.member)) {
+	f.replyBytes = max(f.replyBytes, h.messageBytes)
+	f.delays.recordReply(l.member, message)
+	if err == nil && (len(answers) != 1 || int(answers[0].GetMember()) != l.member) {
 		err = fmt.Errorf("%w: %d answers, expected one of member=%d", quorum.ErrMalformedReply, len(answers), l.member)
 		h.recordRejection(l, err)
 	}
-	if err == nil && f.relay == noRelay {
+	if err == nil {
 		resultBytes := 0
 		if f.round.IsAskedForResults(l.member) {
 			resultBytes = len(answers[0].GetResults())
@@ -152,14 +140,10 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 		f.refusals = append(f.refusals, make([]wire.RefusalReason, len(h.links)-len(f.refusals))...)
 		f.refusals[l.member] = reason
 	}
-	// A relay serves key checks first, so their latency says nothing about that of reads.
-	if err == nil && f.lane.kind != keyChecks && (f.relay != noRelay || !f.round.GetAnsweredMembers().Has(l.member)) {
+	// A replica serves key checks first, so their latency says nothing about that of reads.
+	if err == nil && f.lane.kind != keyChecks && !f.round.GetAnsweredMembers().Has(l.member) {
 		h.recordRoundTrip(l, h.now.Sub(f.sendTime))
 		f.selector.RecordLatency(h.now, l.member, h.now.Sub(f.sendTime))
-	}
-	if f.relay != noRelay {
-		h.handleRelayedAnswers(f, l, answers)
-		return
 	}
 	if err == nil {
 		if err = h.checkAnswer(f, l, answers[0]); err == nil {
@@ -171,13 +155,12 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 	} else {
 		f.round.HandleFailure(l.member)
 	}
-	h.advanceDirectFrame(f, false)
+	h.advanceReadFrame(f, false)
 }
 
-// checkAnswer applies R3 with the binding of the answering member's own connection, as K3 requires at every
-// message. The epoch record may be the carrier's, because its digest identifies it.
-func (h *Host) checkAnswer(frame *readFrame, carrier *link, answer *wire.FrameAnswer) error {
-	keys, epoch := &h.links[answer.Member].conn.boundKeys, carrier.conn.findEpoch(answer.EpochDigest)
+// checkAnswer applies R3 with the current binding of the member's channel, as K3 requires at every message.
+func (h *Host) checkAnswer(frame *readFrame, l *link, answer *wire.FrameAnswer) error {
+	keys, epoch := &l.conn.boundKeys, l.conn.findEpoch(answer.EpochDigest)
 	if !keys.hasAnyKey(h.now) {
 		return errUnbound
 	}
@@ -188,51 +171,8 @@ func (h *Host) checkAnswer(frame *readFrame, carrier *link, answer *wire.FrameAn
 	return err
 }
 
-// handleRelayedAnswers counts the relay's own answers, and those that are as good as if they had arrived on
-// their members' connections: each has a MAC that only that member and this host can compute (K6).
-func (h *Host) handleRelayedAnswers(frame *readFrame, relay *link, answers []*wire.FrameAnswer) {
-	var unusable quorum.MemberSet
-	for _, answer := range answers[:min(len(answers), wire.MaxFrameUseCount*len(h.links))] {
-		switch member := int(min(answer.GetMember(), wire.MaxMemberCount)); {
-		case member == relay.member:
-			err := h.checkAnswer(frame, relay, answer)
-			if err == nil {
-				err = frame.round.AddAnswer(answer)
-			}
-			h.recordRejection(relay, err)
-		case !frame.ticketed.Has(member):
-		case !h.links[member].conn.relayKey.VerifyAnswer(frame.message.Number, answer):
-			// The relay or the member is lying, and nothing tells which, so neither is named.
-			h.statistics.ForgedRelayedAnswerCount++
-			unusable.Add(member)
-		default:
-			answer.Results = nil // No MAC covers them.
-			if err := h.checkAnswer(frame, relay, answer); err == nil && frame.round.AddAnswer(answer) == nil {
-				h.links[member].lastErr = nil
-			} else if !errors.Is(err, quorum.ErrWrongEpoch) {
-				unusable.Add(member)
-			}
-		}
-	}
-	if unusable.GetCount() <= h.members.GetFaultCount() { // Otherwise the relay is the cause.
-		for member := range unusable.All() {
-			h.links[member].ticketTime = h.now.Add(probeInterval)
-		}
-	}
-	if h.settleReads(frame) {
-		h.reads.relayFailureCount = 0
-	} else {
-		frame.selector.Penalize(h.now, relay.member)
-		if h.reads.relayFailureCount++; h.reads.relayFailureCount > h.members.GetFaultCount() {
-			h.reads.directTime = h.now.Add(minFrameLifetime)
-		}
-	}
-	h.retryReads(frame)
-	h.endReadFrame(frame)
-}
-
-// advanceDirectFrame keeps a settled frame until every member has answered, in order to judge them all.
-func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
+// advanceReadFrame keeps a settled frame until every member has answered, in order to judge them all.
+func (h *Host) advanceReadFrame(frame *readFrame, isLate bool) {
 	hasQuorum := h.hasQuorum(frame.round.GetAnsweredMembers())
 	if isLate && hasQuorum {
 		frame.overdue = frame.round.GetPendingMembers()
@@ -246,7 +186,7 @@ func (h *Host) advanceDirectFrame(frame *readFrame, isLate bool) {
 		h.completeDecidedReads(frame)
 	}
 	if !isLate && frame.isInWindow && !isOver && frame.awaitsOnlySilentMembers() {
-		h.advanceDirectFrame(frame, true)
+		h.advanceReadFrame(frame, true)
 		return
 	}
 	h.limitWaitForSource(frame)
@@ -307,11 +247,11 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 	}
 	// A member skips small reads only after it has filled its answer. Any other skip is a failure to retry.
 	maySkip := frame.lane.kind == bulkReads || usedBytes >= wire.FullAnswerBytes
-	if frame.lane.isProbing = decidedCount == 0 && !h.hasQuorum(frame.round.GetAnsweredMembers()) && frame.relay == noRelay; decidedCount > 0 {
-		h.recordFrame(frame.lane, frame.sendTime, frame.startTime, frame.isFull || skippedCount > 0, frame.relay != noRelay && h.confirmBusyRelay(frame) || frame.busy.GetCount() > h.members.GetFaultCount())
+	if frame.lane.isProbing = decidedCount == 0 && !h.hasQuorum(frame.round.GetAnsweredMembers()); decidedCount > 0 {
+		h.recordFrame(frame.lane, frame.sendTime, decidedCount, frame.delays)
 	}
 	// A fast liar that cannot be proven false would otherwise be asked for the results of every retry too.
-	if frame.relay == noRelay && frame.wasLate && (decidedCount == 0 || frame.round.FindUnhelpfulMembers().Has(frame.firstSource)) {
+	if frame.wasLate && (decidedCount == 0 || frame.round.FindUnhelpfulMembers().Has(frame.firstSource)) {
 		frame.selector.Penalize(h.now, frame.firstSource)
 	}
 	h.penalizeLaggingSource(frame)
@@ -371,23 +311,19 @@ func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
 		h.completeOperation(&read.Operation, fmt.Errorf("%w (%s)", ErrNotAdmitted, h.DescribeMembers()))
 	// Correct members differ in their pins, so a retry may never find a quorum. A liar alone cannot prevent one.
 	case counts[wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE] > 0 && read.Message.Query.GetPoint().GetIsPinned() &&
-		frame.relay == noRelay && frame.round.GetLargestMatchCount(index) < quorumSize:
+		frame.round.GetLargestMatchCount(index) < quorumSize:
 		h.completeOperation(&read.Operation, ErrPinUnavailable)
-	case !frame.round.IsRateLimited(index):
-	case frame.relay != noRelay: // A relay can spend the rate of relayed reads, but not that of direct ones (R8).
-		h.reads.directTime = h.now.Add(minFrameLifetime)
-	default:
+	case frame.round.IsRateLimited(index):
 		h.completeOperation(&read.Operation, ErrRateLimited)
 	}
 }
 
-// retryReads has the reads that the frame has not settled asked directly, once the budget allows. The lane's
+// retryReads has the reads that the frame has not settled asked again, once the budget allows. The lane's
 // other reads wait too if the frame has no quorum of answers, because theirs would fare no better.
 func (h *Host) retryReads(frame *readFrame) {
 	source, isFailure := frame.lane, !h.hasQuorum(frame.round.GetAnsweredMembers())
 	h.releaseReads(frame, func(o *Operation) {
-		// Busy members answer a direct frame at different times, and a relayed one together.
-		if o.read.needsDirect = frame.busy.GetCount() <= h.members.GetFaultCount(); o.read.matchCount > 0 && frame.relay == noRelay {
+		if o.read.matchCount > 0 {
 			h.statistics.UnconfirmedReadCount++
 		}
 		h.statistics.WidenedReadCount++
@@ -432,7 +368,7 @@ func (h *Host) endReadFrame(frame *readFrame) {
 			}
 		}
 	}
-	if frame.relay == noRelay && frame.lane.kind == smallReads {
+	if frame.lane.kind != keyChecks {
 		for member := range h.connected.All() {
 			if frame.selector.IsClearlySlower(member) || !frame.round.GetAnsweredMembers().Has(member) {
 				frame.selector.Penalize(h.now, member)
@@ -468,14 +404,14 @@ func (h *Host) advanceReadFrames() {
 			} else {
 				h.endReadFrame(frame)
 			}
-		case frame.relay == noRelay || !frame.omitsMember && h.isCorrectMemberSilent(frame.selector):
+		default:
 			frame.timeout *= 2
 			frame.deadline = h.now.Add(min(frame.timeout, frame.expiryTime.Sub(h.now)))
-			if frame.wasLate = true; frame.relay == noRelay {
-				h.advanceDirectFrame(frame, true)
+			if !frame.wasLate {
+				h.statistics.WidenedReadCount += uint64(frame.round.GetOpenCount())
 			}
-		default:
-			h.replaceRelay(frame)
+			frame.wasLate = true
+			h.advanceReadFrame(frame, true)
 		}
 	}
 	state.frames = slices.DeleteFunc(state.frames, func(frame *readFrame) bool {
@@ -485,23 +421,6 @@ func (h *Host) advanceReadFrames() {
 			state.spareFrames = append(state.spareFrames, frame)
 		}
 		return frame.isOver
-	})
-}
-
-// replaceRelay moves the whole host on. The frame stays, since its answer may still come first.
-// The next frame holds one read, because under overload every relay is late, and full copies would add to it.
-func (h *Host) replaceRelay(frame *readFrame) {
-	h.countLateMembers(1 << frame.relay)
-	frame.selector.RecordLatency(h.now, frame.relay, h.now.Sub(frame.sendTime))
-	frame.selector.Penalize(h.now, frame.relay)
-	for _, l := range h.links { // Beside silent members, the relay may have needed one that had no ticket.
-		l.ticketTime = time.Time{}
-	}
-	frame.lane.isCongested, frame.lane.isProbing = true, true
-	h.releaseReads(frame, func(o *Operation) {
-		h.statistics.WidenedReadCount++
-		o.returnToQueue()
-		frame.lane.isBlocked = true
 	})
 }
 

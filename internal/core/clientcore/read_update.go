@@ -35,7 +35,7 @@ func (h *Host) handleReadUpdate(l *link, update *wire.ReadUpdate) {
 	if err != nil {
 		frame.round.EndUpdates(l.member)
 	}
-	h.advanceDirectFrame(frame, false)
+	h.advanceReadFrame(frame, false)
 }
 
 func (h *Host) countUpdate(frame *readFrame, l *link, answer *wire.FrameAnswer) error {

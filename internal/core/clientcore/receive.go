@@ -79,6 +79,9 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 		detail := body.Refusal.GetDetail()
 		detail = strings.Clone(detail[:min(len(detail), maxRefusalDetailBytes)])
 		body.Refusal = &wire.Refusal{Reason: body.Refusal.GetReason(), WriteIndex: body.Refusal.GetWriteIndex(), Detail: detail}
+		if body.Refusal.Reason.NeedsBinding() && !conn.boundKeys.hasAnyKey(now) { // A channel key alone must fail no request (K3).
+			body.Refusal.Reason = wire.RefusalReason_REFUSAL_REASON_NOT_SERVING
+		}
 		h.handleReply(l, message)
 	default:
 		h.handleReply(l, message)
@@ -103,9 +106,6 @@ func (h *Host) handleReply(l *link, message *wire.ReplicaMessage) {
 	}
 	handler := l.conn.pending[message.RequestId]
 	if handler == nil {
-		if message.IsBusy && message.RequestId&(readFlag|bulkFlag) == readFlag {
-			h.recordExpiredAnswer(l.member)
-		}
 		return
 	}
 	delete(l.conn.pending, message.RequestId)

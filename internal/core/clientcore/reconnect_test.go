@@ -8,33 +8,30 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
-func TestBacklogOfReconnectedSessionsGoesThroughRelay(t *testing.T) {
+func TestReconnectKeepsEachResultWithItsReadBesideLiarsAndExpiredSessions(t *testing.T) {
+	const sessionCount = 20
 	f := newFixture(t, localRoundTrip)
-	var sessions []*clientcore.Session
-	for index := range 20 {
-		sessions = append(sessions, f.openSession(0, fmt.Sprint("operator-", index)))
+	getKey := func(index int) string { return fmt.Sprint(testKey, index) }
+	for index := range sessionCount {
+		f.requireSuccess(f.startWrite(f.session, getKey(index), fmt.Sprint(index)))
 	}
+	f.SetScript(replicatest.ForgeReplies, 0, 1)
 	f.host.CloseConnections(f.now, clientcore.ErrClosed)
-	var reads []*request
-	for _, session := range sessions {
-		reads = append(reads, f.startGet(session))
+	startRead := func(index int, issueTime time.Time) *request {
+		f.session = f.host.NewSession(f.Companies[0].Issue(pki.RoleOperator, fmt.Sprint("operator-", index), issueTime).Credential)
+		return f.startValueRead(getKey(index))
 	}
-	f.requireSuccess(reads...)
-	lengths := f.listReadFrameLengths()
-	for index, sent := range f.listReadFrames() {
-		require.Equal(t, lengths[index] > 1, len(sent.GetRead().Tickets) > 0, "frame %d of %v", index, lengths)
+	var reads, expiredReads []*request
+	for index := range sessionCount {
+		expiredReads, reads = append(expiredReads, startRead(index, f.now.Add(-time.Hour))), append(reads, startRead(index, f.now))
 	}
-}
-
-func TestOverloadIsRefusedEvenIfEveryFrameExpires(t *testing.T) {
-	f := newFixture(t, localRoundTrip)
-	f.delayReplies(3 * time.Second)
-	reads := f.startRepeatedly(600, 10*time.Millisecond, f.startDefaultGet)
-	require.Less(t, len(listAdmitted(t, reads[len(reads)-50:])), 15)
-	f.delayReplies(0)
-	f.runFor(5 * time.Second)
-	require.Less(t, len(listAdmitted(t, reads)), 50, "the backlog must be refused too")
-	f.requireSuccess(f.startDefaultGet())
+	f.waitForCompletion(expiredReads...)
+	for index := range sessionCount {
+		f.requireValue(reads[index], fmt.Sprint(index))
+		require.ErrorIs(t, expiredReads[index].err, clientcore.ErrNotAdmitted)
+	}
 }

@@ -11,20 +11,20 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func TestRelayThatAnswersJustBeforeTimeoutIsAvoided(t *testing.T) {
-	const readCount, relayDelay = 2000, 18 * time.Millisecond
+func TestSourceThatAnswersJustBeforeTimeoutIsAvoided(t *testing.T) {
+	const readCount, sourceDelay = 2000, 18 * time.Millisecond
 	f := newFixture(t, localRoundTrip)
-	slowRelay, startTime := f.findRelay(), f.now
+	slowSource, startTime := f.findSource(), f.now
 	f.getReplyDelay = func(member int, request *wire.ClientMessage) time.Duration {
-		if (member == slowRelay || member == (slowRelay+1)%len(allMembers)) && len(request.GetRead().GetTickets()) > 0 {
-			return relayDelay
+		if (member == slowSource || member == (slowSource+1)%len(allMembers)) && request.GetRead().GetIncludesResults() {
+			return sourceDelay
 		}
 		return 0
 	}
 	for range readCount {
 		f.requireSuccess(f.startDefaultGet())
 	}
-	require.Zero(t, f.host.GetStatistics().WidenedReadCount, "relayDelay must be below the timeout")
+	require.Zero(t, f.host.GetStatistics().WidenedReadCount, "sourceDelay must be below the timeout")
 	require.Less(t, f.now.Sub(startTime)/readCount, 10*time.Millisecond+4*localRoundTrip)
 }
 

@@ -54,13 +54,7 @@ type Session struct {
 	flows          [laneKindCount]operationFlow
 	writeLane      *lane
 	hasLargeValues bool
-	// completionTime and refusalTime are those of its last such operations.
-	completionTime, refusalTime time.Time
-	// unreplacedCount is by how many its recent completions outnumber the operations that it has started since.
-	unreplacedCount int
-	// growthTime is when it last started an operation while unreplacedCount was zero.
-	growthTime    time.Time
-	subscriptions map[uint32]string
+	subscriptions  map[uint32]string
 }
 
 // NewSession returns a session that proves its certificate on each connection at its first use.
@@ -71,7 +65,7 @@ func (h *Host) NewSession(initial membership.Credential) *Session {
 	h.trustDomain = cmp.Or(h.trustDomain, company)
 	session.rateGroup = company + "/" + strconv.FormatBool(role == pki.RoleWorkload)
 	if session.writeLane = h.companyLanes[company]; session.writeLane == nil {
-		session.writeLane = &lane{kind: companyWrites}
+		session.writeLane = newLane(companyWrites)
 		h.companyLanes[company], h.lanes = session.writeLane, append(h.lanes, session.writeLane)
 	}
 	for kind := range companyWrites {

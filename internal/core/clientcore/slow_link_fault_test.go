@@ -24,7 +24,6 @@ func TestLargeResultsCrossSlowLinkBesideFaultyMembers(t *testing.T) {
 			t.Run(fmt.Sprintf("%s/round_trip=%s", name, roundTrip), func(t *testing.T) {
 				f := newFixture(t, roundTrip)
 				f.enlargeValues(allMembers...)
-				f.isBusy = func() bool { return false }
 				injectFault(f)
 				f.downlink = &sharedLink{bytesPerSecond: largeValueBytes / 15}
 				for range readCount {

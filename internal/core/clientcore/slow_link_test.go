@@ -85,7 +85,7 @@ func (f *fixture) enlargeValues(members ...int) {
 	}), members...)
 }
 
-// runOnSlowLinks passes fixtures with and without a relay.
+// runOnSlowLinks passes fixtures on a local and a wide-area network.
 func runOnSlowLinks(t *testing.T, test func(t *testing.T, f *fixture, link *sharedLink)) {
 	for _, roundTrip := range []time.Duration{localRoundTrip, wideRoundTrip} {
 		for _, megabitsPerSecond := range []int{2, 10, 100} {
@@ -166,10 +166,8 @@ func TestReadsAdaptToSlowReplies(t *testing.T) {
 	for name, slowMembers := range map[string][]int{"all members": allMembers, "one member beside silent liars": {6}} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, localRoundTrip)
-			f.isBusy = func() bool { return false }
 			if len(slowMembers) == 1 {
 				f.SetScript(replicatest.DropReplies, 0, 1)
-				f.SetRelayScript(func(answers []*wire.FrameAnswer) []*wire.FrameAnswer { return answers[:1] })
 			}
 			f.getReplyDelay = func(member int, _ *wire.ClientMessage) time.Duration {
 				if slices.Contains(slowMembers, member) {

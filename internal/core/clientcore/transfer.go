@@ -39,9 +39,6 @@ func (h *Host) findTransferringMembers(candidates quorum.MemberSet, duration tim
 
 // getAwaitedMembers leaves out those that may be holding a request for a liar's floor.
 func (f *readFrame) getAwaitedMembers() quorum.MemberSet {
-	if f.relay != noRelay {
-		return 1 << f.relay
-	}
 	return f.round.GetPendingMembers() &^ f.round.GetAligningMembers()
 }
 

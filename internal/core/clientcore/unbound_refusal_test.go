@@ -5,9 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A stolen channel key completes the TLS handshake, but cannot sign a binding (K3).
@@ -28,5 +26,5 @@ func TestRefusalsOnUnboundConnectionsFailNoRead(t *testing.T) {
 		require.False(t, f.links[member].isClosed, "member=%d", member)
 		require.False(t, f.host.IsBound(f.now, member), "member=%d", member)
 	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotErrorIs(t, read.err, clientcore.ErrNotAdmitted) })
+	require.False(t, read.isDone, "the read has ended with: %v", read.err)
 }

@@ -81,7 +81,7 @@ type writeFrame struct {
 	// attemptTime is when the next attempt is due. resendTime is zero unless the last one must be sent again.
 	attemptTime, resendTime time.Time
 	attemptInterval         time.Duration
-	isFull, isOver          bool
+	isOver                  bool
 }
 
 // writeAttempt is one signed request.
@@ -96,20 +96,14 @@ type writeAttempt struct {
 	requests    []sentRequest
 	// pending and replied have the request. failed refused it for now, and the others for good.
 	pending, replied, failed, unknownSigner, refusing, notAdmitted quorum.MemberSet
-	busy                                                           quorum.MemberSet
+	delays                                                         queueDelays
 	// blamed holds the indexes of the writes that refusals have named.
 	blamed []int
 }
 
-// CheckWriteLoad returns ErrOverloaded if the session must not begin a write that is not a command.
-func (h *Host) CheckWriteLoad(now time.Time, session *Session) error {
-	h.now = now
-	return h.checkLoad(session.writeLane, session)
-}
-
-// StartWrite queues the write. It is never refused, because its caller has already paid for a part of it.
+// StartWrite queues the write. A command is never refused.
 func (h *Host) StartWrite(now time.Time, session *Session, write *Write) {
-	h.now, write.write = now, write
+	h.now, write.write, write.isRefusable = now, write, !write.IsCommand
 	h.statistics.WriteCount++
 	_, _ = h.source.Read(write.id[:]) // It cannot fail.
 	target := session.writeLane
@@ -122,17 +116,17 @@ func (h *Host) StartWrite(now time.Time, session *Session, write *Write) {
 // sendWriteFrame takes the result of peekOperation.
 func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 	frame := &writeFrame{lane: source, startTime: h.now, sendTime: h.now, attemptInterval: minAttemptInterval}
-	byteCount, operationCount := writeOverheadBytes, 0
-	for next := first; next != nil && !frame.isFull; next = h.peekOperation(source) {
+	byteCount, operationCount, isFull := writeOverheadBytes, 0, false
+	for next := first; next != nil && !isFull; next = h.peekOperation(source) {
 		write, current := next.write, next.session.credential
 		if byteCount += len(write.Transaction) + writeOverheadBytes; !current.isInLog {
 			byteCount += current.Chain.SizeVT()
 		}
 		operationCount += operation.CountOperations(write.Transaction)
 		delegation, deadline := operation.Delegation{NotAfterNs: current.notAfter.UnixNano()}, write.computeDeadline(h.now)
-		frame.isFull = write.IsCommand || write.needsOwnFrame || current.isRefused || !delegation.CanSign(deadline.UnixNano()) ||
-			byteCount > wire.MaxWriteFrameBytes || operationCount > wire.MaxOperationCount || len(frame.writes) == wire.MaxFrameLength
-		if frame.isFull && len(frame.writes) > 0 {
+		isFull = write.IsCommand || write.needsOwnFrame || current.isRefused || !delegation.CanSign(deadline.UnixNano()) ||
+			byteCount > wire.MaxWriteFrameBytes || operationCount > wire.MaxOperationCount || len(frame.writes) == source.maxFrameLength
+		if isFull && len(frame.writes) > 0 {
 			break
 		}
 		write.Deadline = deadline
@@ -228,12 +222,8 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 		l.lastErr = nil
 		rejected, err := a.collector.HandleReply(l.member, l.conn.findEpoch(reply.GetProof().GetExecuted().GetEpochDigest()), reply)
 		h.recordRejection(h.links[rejected], err)
-		if a.replied.Add(l.member); message.IsBusy {
-			a.busy.Add(l.member)
-			if h.hasWaitedInQueue(frame.sendTime) {
-				l.busyTime = h.now
-			}
-		}
+		a.replied.Add(l.member)
+		a.delays.recordReply(l.member, message)
 	}
 	if outcome := a.collector.GetOutcome(); outcome != nil {
 		h.applyOutcome(a, outcome)
@@ -347,7 +337,7 @@ func (h *Host) applyOutcome(a *writeAttempt, outcome *quorum.WriteOutcome) {
 		h.statistics.OutvotedWriteReplyCount++
 		h.links[member].counters.OutvotedCount++
 	}
-	h.recordFrame(a.frame.lane, a.frame.sendTime, a.frame.startTime, a.frame.isFull, a.busy.GetCount() > h.members.GetFaultCount())
+	h.recordFrame(a.frame.lane, a.frame.sendTime, len(a.writes), a.delays)
 	for index, write := range a.writes {
 		if write.isDone {
 			continue

@@ -87,6 +87,10 @@ func (c *Core) sendFetches() {
 		if isFirstRequest && !entry.isRequired && !entry.hasCompactProposal && requestCount >= maxFetchCount {
 			continue
 		}
+		// Until all correct members have reported, as after a start, Byzantine ones can set the disk latency.
+		if latestTime := c.Clock.Now.Add(max(minFetchDelay, c.getBodyDelay())); entry.startTime.After(latestTime) {
+			entry.startTime = latestTime
+		}
 		if !c.hasRoomFor(entry) || !c.Clock.IsDue(entry.startTime) || c.isBlockInTransit(entry) {
 			continue
 		}

@@ -129,9 +129,13 @@ func (c *Core) holdCompactBlock(reference Reference, compact *operation.CompactB
 	entry.compact, entry.hasCompactProposal = compact, true
 	if entry.sendTime.IsZero() {
 		// A body usually arrives first, because its path is shorter than the one through the primary.
-		entry.source, entry.startTime = c.getPrimary(), c.Clock.Now.Add(max(minBodyDelay, c.pacemaker.Disk)+c.pacemaker.MinRoundTrip/2)
+		entry.source, entry.startTime = c.getPrimary(), c.Clock.Now.Add(c.getBodyDelay())
 	}
 	return true
+}
+
+func (c *Core) getBodyDelay() time.Duration {
+	return max(minBodyDelay, c.pacemaker.Disk) + c.pacemaker.MinRoundTrip/2
 }
 
 // completeCompactBlocks stores each compact block whose omitted requests are all queued.

@@ -13,11 +13,10 @@ import (
 )
 
 const (
-	maxChannelCount = 256 << 10
 	// A company may hold identitiesPerQuota times as much as one identity, which so cannot exhaust it.
 	identitiesPerQuota     = 8
 	maxSessionsPerIdentity = 4 * wire.MaxSessionsPerConnection
-	// maxPendingBytesPerIdentity covers the requests that wait for a worker, are held or are being relayed.
+	// maxPendingBytesPerIdentity covers the requests that wait for a worker or are held.
 	maxPendingBytesPerIdentity = 16 << 20
 	// pendingOverheadBytes is the memory of such a request apart from its message.
 	pendingOverheadBytes = 1 << 10
@@ -26,16 +25,14 @@ const (
 	maxWaitingWriteCostPerIdentity  = 10 << 20
 	refusedBytesPerSecond           = 16 << 20
 	maxSubscriptionBytesPerIdentity = 32 << 20
-	// maxRelayedBytesPerIdentity bounds what precedes the frames of others on each relay link.
-	maxRelayedBytesPerIdentity = 1 << 20
 	// maxBlockedWriteBytesPerIdentity covers the writes that exceed pendingBytes or waitingWriteCost.
 	maxBlockedWriteBytesPerIdentity = 256 << 20
 )
 
 // quotas bounds the memory and time of an identity, or of a company's workloads or operators.
 type quotas struct {
-	sessions, pendingBytes, waitingWriteCost, blockedWriteBytes, relayedBytes, bufferedBytes, subscriptionBytes Quota
-	workerTime                                                                                                  timeBudget
+	sessions, pendingBytes, waitingWriteCost, blockedWriteBytes, bufferedBytes, subscriptionBytes Quota
+	workerTime                                                                                    timeBudget
 }
 
 // account pays for the connections whose first session has one identity. Hosts are free to create, so
@@ -85,13 +82,13 @@ type accountIndex struct {
 	mutex    sync.Mutex
 	accounts map[string]*account
 	// unconnected holds the accounts that have no connection, but requests in progress.
-	unconnected       map[string]*account
-	sockets, channels connectionPool
+	unconnected map[string]*account
+	pool        connectionPool
 }
 
 func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 	i.accounts, i.unconnected = map[string]*account{}, map[string]*account{}
-	i.sockets.sharedLimit, i.channels.sharedLimit = connectionLimit/2, maxChannelCount/2
+	i.pool.sharedLimit = connectionLimit / 2
 	for index := range i.companies {
 		company := &i.companies[index]
 		for class := range company.flows {
@@ -103,7 +100,6 @@ func (i *accountIndex) initialize(jobs *scheduler, connectionLimit int) {
 			group.pendingBytes.Limit = identitiesPerQuota * maxPendingBytesPerIdentity
 			group.waitingWriteCost.Limit = 2 * maxWaitingWriteCostPerIdentity
 			group.blockedWriteBytes.Limit = 2 * maxBlockedWriteBytesPerIdentity
-			group.relayedBytes.Limit = 2 * maxRelayedBytesPerIdentity
 			group.bufferedBytes.Limit = 2 * maxBufferedBytesPerIdentity
 			group.subscriptionBytes.Limit = 8 * maxSubscriptionBytesPerIdentity
 		}
@@ -123,7 +119,6 @@ func newAccount(id string, company *companyAccount, role pki.Role) *account {
 	created.pendingBytes = Quota{Limit: maxPendingBytesPerIdentity, Parent: &group.pendingBytes}
 	created.waitingWriteCost = Quota{Limit: maxWaitingWriteCostPerIdentity, Parent: &group.waitingWriteCost}
 	created.blockedWriteBytes = Quota{Limit: maxBlockedWriteBytesPerIdentity, Parent: &group.blockedWriteBytes}
-	created.relayedBytes = Quota{Limit: maxRelayedBytesPerIdentity, Parent: &group.relayedBytes}
 	created.bufferedBytes = Quota{Limit: maxBufferedBytesPerIdentity, Parent: &group.bufferedBytes}
 	created.subscriptionBytes = Quota{Limit: maxSubscriptionBytesPerIdentity, Parent: &group.subscriptionBytes}
 	return created
@@ -142,10 +137,10 @@ func (a *account) getFlow(class jobClass) *jobFlow {
 
 // acquireConnection lets no identity take more than an eighth of its company's part or three quarters of
 // the shared one. Workloads leave a quarter of the company's part, so that its operators can connect to revoke them.
-func (i *accountIndex) acquireConnection(pool *connectionPool, identity *membership.Identity, companyCount int) (owner *account, isReserved bool, err error) {
+func (i *accountIndex) acquireConnection(identity *membership.Identity, companyCount int) (owner *account, isReserved bool, err error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	company, reservedLimit := &i.companies[identity.Member], max(1, pool.sharedLimit/companyCount)
+	company, reservedLimit := &i.companies[identity.Member], max(1, i.pool.sharedLimit/companyCount)
 	if owner = i.accounts[identity.ID]; owner == nil {
 		owner = newAccount(identity.ID, company, identity.Role)
 		owner.member = identity.Member
@@ -154,11 +149,11 @@ func (i *accountIndex) acquireConnection(pool *connectionPool, identity *members
 	if identity.Role == pki.RoleWorkload {
 		usableLimit -= reservedLimit / 4
 	}
-	switch isReserved = pool.reservedCounts[identity.Member] < usableLimit && owner.connectionCount <= reservedLimit/8; {
+	switch isReserved = i.pool.reservedCounts[identity.Member] < usableLimit && owner.connectionCount <= reservedLimit/8; {
 	case isReserved:
-		pool.reservedCounts[identity.Member]++
-	case pool.sharedCount < pool.sharedLimit && owner.connectionCount < pool.sharedLimit*3/4:
-		pool.sharedCount++
+		i.pool.reservedCounts[identity.Member]++
+	case i.pool.sharedCount < i.pool.sharedLimit && owner.connectionCount < i.pool.sharedLimit*3/4:
+		i.pool.sharedCount++
 	default:
 		return nil, false, fmt.Errorf("%w: %s has %d connections, and no more are free for it", ErrOverloaded, identity.ID, owner.connectionCount)
 	}
@@ -168,13 +163,13 @@ func (i *accountIndex) acquireConnection(pool *connectionPool, identity *members
 	return owner, isReserved, nil
 }
 
-func (i *accountIndex) releaseConnection(pool *connectionPool, owner *account, isReserved bool) {
+func (i *accountIndex) releaseConnection(owner *account, isReserved bool) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if isReserved {
-		pool.reservedCounts[owner.member]--
+		i.pool.reservedCounts[owner.member]--
 	} else {
-		pool.sharedCount--
+		i.pool.sharedCount--
 	}
 	if owner.connectionCount--; owner.connectionCount == 0 {
 		i.unconnected[owner.id] = owner

@@ -63,7 +63,7 @@ func TestAllWorkloadsOfCompanyLeaveConnectionsForOperatorsAndOtherCompanies(t *t
 	accounts := &f.server.accounts
 	require.Empty(t, accounts.accounts)
 	require.Empty(t, f.server.ListConnections())
-	require.Zero(t, accounts.sockets.sharedCount+accounts.sockets.reservedCounts[0]+accounts.sockets.reservedCounts[1])
+	require.Zero(t, accounts.pool.sharedCount+accounts.pool.reservedCounts[0]+accounts.pool.reservedCounts[1])
 }
 
 func TestSessionQuotaIsEnforcedAndReleased(t *testing.T) {
@@ -108,11 +108,11 @@ func TestRateOfWorkloadsLimitsNeitherOperatorsNorOtherCompanies(t *testing.T) {
 	f := newFixture(t)
 	key := f.enrollReader("app")
 	client := f.connectClient(key)
-	f.server.rates.companies[0].workloads.Store(rate.NewLimiter(3, 3))
+	f.server.rates.companies[0].workloads.setRate(3)
 	client.sendMessage(wrapWrite(f.signRequest(key, buildPut([]byte(testValue)))))
 	answer := client.exchangeFrame(client.buildFrame(slices.Repeat([]*wire.Read{buildGet()}, 3)...))
 	require.Equal(t, []wire.RefusalReason{reasonNone, reasonNone, reasonRateLimited}, listRefusals(answer))
-	require.Equal(t, []wire.RefusalReason{reasonRateLimited}, listRefusals(f.relayRequest(client.buildRelayRequest(client.buildFrame(buildGet())))))
+	require.Equal(t, []wire.RefusalReason{reasonRateLimited}, listRefusals(client.exchangeFrame(client.buildFrame(buildGet()))))
 	client.sendMessage(wrapWrite(f.signRequest(key, buildPut([]byte(testValue)))))
 	client.requireRefusal(reasonRateLimited)
 	require.Len(t, f.auditedReaders, 2)
@@ -130,7 +130,7 @@ func TestOperatorRevokesWhileRateIsExhausted(t *testing.T) {
 	operator := f.Companies[0].Operator
 	client, exhausted := f.connectClient(operator), rate.NewLimiter(1, 1)
 	require.True(t, exhausted.AllowN(f.now, 1))
-	f.server.rates.companies[0].operators.Store(exhausted)
+	f.server.rates.companies[0].operators.prompt.Store(exhausted)
 	client.sendMessage(wrapWrite(f.signRequest(operator, buildPut([]byte(testValue)))))
 	client.requireRefusal(reasonRateLimited)
 	revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: "spiffe://org1.example/stolen"}}
@@ -146,7 +146,7 @@ func TestOnlySmallRevocationOfOperatorIsExemptFromRate(t *testing.T) {
 	}
 	client, exhausted := f.connectClient(operator), rate.NewLimiter(1, 1)
 	require.True(t, exhausted.AllowN(f.now, 1))
-	f.server.rates.companies[0].operators.Store(exhausted)
+	f.server.rates.companies[0].operators.prompt.Store(exhausted)
 	var exemptNames []string
 	for name, request := range map[string]*operation.Request{
 		"large":    f.signRequest(operator, buildRevoke(string(make([]byte, 1<<20)))),

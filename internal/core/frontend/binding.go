@@ -12,7 +12,7 @@ import (
 type bindingChains struct{ channel, signing *wire.CertificateChain }
 
 // queueBoundReply queues reply behind the binding and the epoch record that it needs (R3). Without a reply
-// and an epoch, it lets the client count an answer that does not travel on this connection (R8).
+// and an epoch, it queues only the binding.
 func (c *Connection) queueBoundReply(epoch *membership.Epoch, reply *wire.ReplicaMessage, effects *Effects) error {
 	serving := c.server.node.GetServingState()
 	if err := c.server.CheckServing(serving, effects.Now); err != nil {
@@ -32,6 +32,15 @@ func (c *Connection) queueBoundReply(epoch *membership.Epoch, reply *wire.Replic
 	}
 	c.QueueMessage(reply, effects)
 	return nil
+}
+
+// bindIfServing queues a binding for a refusal (R8). Without one, the client takes the replica for one that does not serve.
+func (c *Connection) bindIfServing(effects *Effects) {
+	if serving := c.server.node.GetServingState(); c.server.CheckServing(serving, effects.Now) == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.queueBinding(c.server.config.Driver.GetCredentials(), serving.ActiveKey, false, effects)
+	}
 }
 
 // QueueHints queues hints behind the binding that they need (R6). A replica that does not serve drops them.

@@ -42,7 +42,7 @@ func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Requ
 		t.blockedAccounts = append(t.blockedAccounts, owner)
 	}
 	owner.blockedWrites = append(owner.blockedWrites, waiterKey{digest: request.Digest, connection: waiter.connection})
-	waiter.blockedRequest, waiter.blockedCost, waiter.isBusy = request, cost, true
+	waiter.blockedRequest, waiter.blockedCost = request, cost
 	waiter.connection.server.shortage.recordRefusal(now)
 	waiter.blockingWeight = waiter.connection.computeBlockingWeight()
 	waiter.connection.queuedWeight.Add(waiter.blockingWeight)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -30,8 +29,6 @@ const (
 	maxInlineBytes = 4 << 10
 	// A queued request retains its message, but the queue budgets only for the request.
 	maxWriteEnvelopeBytes = 64
-	// A request that waits busyDelay for a worker is answered with is_busy.
-	busyDelay = 5 * time.Millisecond
 	// A message counts as one more frame of the window per bytesPerFrame.
 	bytesPerFrame = 64 << 10
 	// A client gets a pong per progressPongInterval in which parts of one message arrive.
@@ -56,8 +53,7 @@ type Connection struct {
 	sender   Sender
 	client   Client
 	exporter channel.Exporter
-	relayKey channel.RelayKey
-	pool     *connectionPool
+	id       uint64
 
 	// queuedWeight counts the messages that wait for a worker. One that must precede the next counts as maxQueuedFrames.
 	queuedWeight atomic.Int32
@@ -74,7 +70,6 @@ type Connection struct {
 	isReserved                bool
 	failedAuthenticationCount int
 	// These belong to HandleMessage.
-	batchPacer              quorum.Pacer
 	unqueuedResumptionCount int
 	// pongTime is when the next pong is due, or zero between messages.
 	pongTime time.Time
@@ -96,16 +91,9 @@ type Connection struct {
 // Accept returns a connection without a session.
 func (s *Server) Accept(sender Sender, exporter channel.Exporter, client Client) *Connection {
 	return &Connection{
-		server: s, sender: sender, client: client, exporter: exporter, relayKey: exporter.DeriveRelayKey(), account: s.accounts.anonymous,
-		pool: &s.accounts.sockets, batchPacer: newConnectionPacer(), pacing: pacingState{allowance: newPacingAllowance()},
+		server: s, sender: sender, client: client, exporter: exporter, id: exporter.DeriveChannelID(), account: s.accounts.anonymous,
+		pacing: pacingState{allowance: newPacingAllowance()},
 	}
-}
-
-// AcceptChannel is Accept for a channel through a gateway. It needs no descriptor, so Config.ConnectionLimit does not apply.
-func (s *Server) AcceptChannel(sender Sender, exporter channel.Exporter, client Client) *Connection {
-	accepted := s.Accept(sender, exporter, client)
-	accepted.pool = &s.accounts.channels
-	return accepted
 }
 
 // IsBlocked reports that the driver must neither deliver a message nor call Close until Client.Resume.
@@ -194,8 +182,6 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	switch flow := c.account.getFlow(class); {
 	case job.weight == maxQueuedFrames || read != nil && read.IsBulk() || len(encoded) > maxInlineBytes:
 		c.server.scheduler.submitJob(job, flow, nil)
-	case len(read.GetTickets()) > 0:
-		c.submitRelayedFrame(queuedJob{job: job, flow: flow}, effects)
 	default:
 		c.server.scheduler.submitJob(job, flow, effects)
 	}
@@ -235,16 +221,16 @@ func (c *Connection) releaseWeight(released int32) {
 
 // handleBody returns the reason for a refusal.
 func (j *messageJob) handleBody(effects *Effects) error {
-	c, requestID, isBusy := j.connection, j.message.RequestId, effects.Now.Sub(j.arrivalTime) > busyDelay
+	c, requestID, queueDelayMs := j.connection, j.message.RequestId, uint32(max(0, effects.Now.Sub(j.arrivalTime).Milliseconds()))
 	switch body := j.message.Body.(type) {
 	case *wire.ClientMessage_Read:
-		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, isBusy: isBusy, isPaced: j.isPaced, byteCount: j.byteCount}
+		frame := &frameJob{connection: c, frame: body.Read, requestID: requestID, queueDelayMs: queueDelayMs, isPaced: j.isPaced, byteCount: j.byteCount}
 		frame.arrivalTime = j.arrivalTime
 		j.byteCount, j.isPaced = 0, false
 		frame.start(effects)
 	case *wire.ClientMessage_Write:
 		j.verifyBatch()
-		return c.handleWrite(writeWaiter{connection: c, requestID: requestID, isBusy: isBusy}, body.Write, effects)
+		return c.handleWrite(writeWaiter{connection: c, requestID: requestID, queueDelayMs: queueDelayMs}, body.Write, effects)
 	case *wire.ClientMessage_OpenSession:
 		sessionCount := len(c.sessions)
 		err := c.openSession(requestID, body.OpenSession, effects)
@@ -283,15 +269,15 @@ func (c *Connection) Close() {
 	}
 	s := c.server
 	s.connectionMutex.Lock()
-	if id := c.relayKey.ConnectionID; s.connections[id] == c {
-		delete(s.connections, id)
+	if s.connections[c.id] == c {
+		delete(s.connections, c.id)
 	}
 	s.connectionMutex.Unlock()
 	for _, session := range slices.Sorted(maps.Keys(c.sessions)) {
 		c.closeSession(session)
 	}
 	s.keyHints.removeConnection(c)
-	s.accounts.releaseConnection(c.pool, c.account, c.isReserved)
+	s.accounts.releaseConnection(c.account, c.isReserved)
 }
 
 // ListConnections returns the connections that have a session, in no particular order.
@@ -342,5 +328,9 @@ func (c *Connection) QueueRefusal(requestID uint64, cause error, effects *Effect
 	}
 	refusal := buildRefusal(cause)
 	c.server.config.Driver.RecordRefusal(refusal.Reason, cause)
+	// A stranger's invalid proof may be for another cluster, whose client would drop the refusal with the binding.
+	if refusal.Reason.NeedsBinding() && (c.firstIdentity != nil || refusal.Reason == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED) {
+		c.bindIfServing(effects)
+	}
 	c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_Refusal{Refusal: refusal}}, effects)
 }

@@ -3,7 +3,6 @@ package frontend
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -40,92 +39,6 @@ func TestCostlyReadsOfUnmarkedFrameTakeTurns(t *testing.T) {
 			f.isWorkerStarted = f.server.RunNextJob(worker, f.now)
 		})
 	}
-}
-
-// A member evaluates a cheap request in the reader of the relay's link, ahead of all later requests and uncharged.
-func TestRelayMarksNoCostlyFrameAsCheap(t *testing.T) {
-	f := newFixture(t)
-	client, links := f.connectClient(f.Companies[0].Operator), f.connectLinks()
-	isCheap := func(read *wire.Read) bool {
-		client.sendMessage(wrapFrame(addTickets(client.buildFrame(read, read, read, read), 1, 2)))
-		request := &wire.RelayRequest{}
-		links[1].takeMessage(t, request)
-		return request.IsCheap
-	}
-	actual := map[string]bool{
-		"get":   isCheap(buildGet()),
-		"list":  isCheap(&wire.Read{Session: 1, Query: &wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: testNamespace + "/"}}}}),
-		"watch": isCheap(f.listReadKinds()["watch"]),
-	}
-	for index := range wire.MaxPrincipalCount / 4 {
-		block := &wire.SetBlock{Namespace: testNamespace, Principal: fmt.Sprintf("spiffe://org1.example/%0200d", index), IsBlocked: true}
-		f.applyOperation(&wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: block}})
-	}
-	actual["get in a large namespace"] = isCheap(buildGet())
-	require.Equal(t, map[string]bool{"get": true, "list": false, "watch": false, "get in a large namespace": false}, actual)
-}
-
-func TestCompanyQueuesBoundedBytesOnRelayLink(t *testing.T) {
-	f := newFixture(t)
-	links, padded := f.connectLinks(), &wire.Read{Session: 1, Query: wire.NewGetQuery(strings.Repeat("k", 300<<10), 0)}
-	for index := range identitiesPerQuota {
-		flooder := f.connectClient(f.issueWorkload(1, fmt.Sprint("flooder", index)))
-		for range 50 {
-			flooder.sendMessage(wrapFrame(addTickets(flooder.buildFrame(padded), 1, 2)))
-		}
-	}
-	queuedBytes, requestCount := 0, len(links[1].messages)
-	for _, message := range links[1].messages {
-		queuedBytes += len(message)
-	}
-	require.LessOrEqual(t, queuedBytes, 2<<20)
-
-	other := f.connectClient(f.Companies[0].Operator)
-	other.sendMessage(wrapFrame(addTickets(other.buildFrame(padded), 1, 2)))
-	require.Equal(t, requestCount+1, len(links[1].messages))
-	f.advanceTime(time.Minute)
-	f.requireIdle()
-}
-
-// A client of the company of member 3 has an invalid ticket for member 1, which therefore declines.
-func TestInvalidTicketsDoNotSteerFramesOfOtherCompanies(t *testing.T) {
-	f := newFixture(t)
-	links, sender, other := f.connectLinks(), f.connectClient(f.issueWorkload(3, "sender")), f.connectClient(f.Companies[0].Operator)
-	frame := sender.buildFrame(buildGet())
-	answer := sender.exchangeFrame(frame)
-	sender.sendMessage(wrapFrame(addTickets(frame, 1, 2, 3)))
-	for index, answer := range []*wire.FrameAnswer{nil, answer, answer} {
-		request := &wire.RelayRequest{}
-		links[index+1].takeMessage(t, request)
-		require.NoError(t, f.server.HandleRelayResponse(index+1, wire.Encode(&wire.RelayResponse{Handle: request.Handle, Answer: answer}), f.newEffects()))
-	}
-	require.Len(t, sender.receiveAnswers(), 3)
-
-	other.sendMessage(wrapFrame(addTickets(other.buildFrame(buildGet()), 1, 2, 3)))
-	require.Equal(t, []int{1, 1, 0}, []int{len(links[1].messages), len(links[2].messages), len(links[3].messages)})
-}
-
-func TestBacklogOfOneCompanyDoesNotRaiseRelayTimeoutOfOthers(t *testing.T) {
-	f := newFixture(t)
-	links, flooder, other := f.connectLinks(), f.connectClient(f.issueWorkload(3, "flooder")), f.connectClient(f.Companies[0].Operator)
-	frame := flooder.buildFrame(buildGet())
-	answer := flooder.exchangeFrame(frame)
-	flooder.sendMessage(wrapFrame(addTickets(frame, 1, 2)))
-	f.advanceTime(200 * time.Millisecond) // The members serve the flooder's backlog first.
-	for _, member := range []int{1, 2} {
-		request := &wire.RelayRequest{}
-		links[member].takeMessage(t, request)
-		response := &wire.RelayResponse{Handle: request.Handle, SendTimeNs: request.SendTimeNs, Answer: answer}
-		require.NoError(t, f.server.HandleRelayResponse(member, wire.Encode(response), f.newEffects()))
-	}
-	flooder.sendMessage(wrapFrame(addTickets(flooder.buildFrame(buildGet()), 1, 2)))
-
-	other.sendMessage(wrapFrame(addTickets(other.buildFrame(buildGet()), 1, 2, 3)))
-	startTime := f.now
-	for len(links[3].messages) == 0 && f.now.Sub(startTime) < time.Minute {
-		f.advanceTime(time.Millisecond)
-	}
-	require.Less(t, f.now.Sub(startTime), 5*time.Millisecond, "time until a silent member is replaced")
 }
 
 func TestFrameOfNewCertificatesTakesTurnsWithOtherCompanies(t *testing.T) {

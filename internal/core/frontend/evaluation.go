@@ -22,8 +22,6 @@ const (
 	maxTurnWork = 8 << 10
 	// queryBytesPerWork converts the share of an answer that any other query takes.
 	queryBytesPerWork = 2
-	// maxCheapWork bounds a frame that members may evaluate ahead of all later ones on the relay's link.
-	maxCheapWork = 1 << 10
 )
 
 // errTurnEnded reports an evaluation that must be continued in a later job.
@@ -40,12 +38,9 @@ type evaluator struct {
 	sequence   uint64
 	answer     *wire.FrameAnswer
 	// usedBytes counts all work that was done, whether or not a result shows it.
-	usedBytes  int
-	workCount  int64
-	hasWatches bool
-	isBulk     bool
-	// isRelayed reports a frame from another member's relay.
-	isRelayed bool
+	usedBytes int
+	workCount int64
+	isBulk    bool
 	// readIndex is that of the read in progress.
 	readIndex int
 	// watches is the read in progress, if it is one of watches.
@@ -70,9 +65,9 @@ type evaluator struct {
 var evaluators = sync.Pool{New: func() any { return &evaluator{} }}
 
 // startEvaluation prepares to answer each selected read as of sequence.
-func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64, isRelayed bool) (e *evaluator, err error) {
+func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64) (e *evaluator, err error) {
 	e = evaluators.Get().(*evaluator)
-	e.connection, e.frame, e.epoch, e.sequence, e.isBulk, e.isRelayed = c, frame, epoch, sequence, frame.IsBulk(), isRelayed
+	e.connection, e.frame, e.epoch, e.sequence, e.isBulk = c, frame, epoch, sequence, frame.IsBulk()
 	count := 0
 	if e.reads, err = wire.SplitPacked(e.reads, frame.Reads); err == nil {
 		count, err = wire.CountSelected(frame.Selection, len(e.reads))
@@ -133,7 +128,7 @@ func (e *evaluator) release() {
 	clear(e.results)
 	e.diskRead = nil
 	e.connection, e.frame, e.epoch, e.answer, e.watches, e.admittedReader, e.updates = nil, nil, nil, nil, nil, nil, nil
-	e.usedBytes, e.workCount, e.hasWatches, e.reads, e.results = 0, 0, false, e.reads[:0], e.results[:0]
+	e.usedBytes, e.workCount, e.reads, e.results = 0, 0, e.reads[:0], e.results[:0]
 	evaluators.Put(e)
 }
 
@@ -156,7 +151,6 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 	}
 	initialBytes := e.usedBytes
 	if e.usedBytes += operation.ComputeReservedBytes(read); read.Query == nil {
-		e.hasWatches = true
 		return e.startWatches(read)
 	}
 	reader := e.connection.GetIdentity(read.Session, e.now)
@@ -193,14 +187,14 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 // checkRate returns ErrRateLimited if the read in progress has yet to be charged, and reader's company cannot pay.
 func (e *evaluator) checkRate(reader *membership.Identity) error {
 	c := e.connection
-	if !e.charges.hasTokens(&c.server.rates, reader, e.isRelayed, e.now) && !c.isReadPaid(e.frame.Number, e.readIndex, false) {
+	if !e.charges.hasTokens(c.server.rates.getBuckets(reader), e.frame.IsDelayed, e.now) && !c.isReadPaid(e.frame.Number, e.readIndex, false) {
 		return ErrRateLimited
 	}
 	return nil
 }
 
 func (e *evaluator) chargeReader(reader *membership.Identity, cost int) {
-	e.charges.addCost(&e.connection.server.rates, reader, e.isRelayed, cost, e.now)
+	e.charges.addCost(e.connection.server.rates.getBuckets(reader), e.frame.IsDelayed, cost, e.now)
 }
 
 func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, includesResult bool) (*wire.ReadAnswer, error) {

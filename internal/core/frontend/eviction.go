@@ -42,7 +42,7 @@ func (s *Server) closeBufferingConnections() {
 	}
 	// Equal buffers keep their order between ticks, so a connection that is still closing displaces no other.
 	slices.SortFunc(holders, func(first, second holder) int {
-		return cmp.Or(cmp.Compare(first.byteCount, second.byteCount), cmp.Compare(first.relayKey.ConnectionID, second.relayKey.ConnectionID))
+		return cmp.Or(cmp.Compare(first.byteCount, second.byteCount), cmp.Compare(first.id, second.id))
 	})
 	for _, c := range holders {
 		if quota := &c.account.bufferedBytes; quota.Acquire(c.byteCount) {
@@ -91,7 +91,7 @@ func (s *Server) closeRevokedConnections(now time.Time) {
 // sortConnections replaces the random order of a map with one that the simulator can repeat.
 func sortConnections(connections []*Connection) []*Connection {
 	slices.SortFunc(connections, func(first, second *Connection) int {
-		return cmp.Compare(first.relayKey.ConnectionID, second.relayKey.ConnectionID)
+		return cmp.Compare(first.id, second.id)
 	})
 	return connections
 }

@@ -94,13 +94,11 @@ type fixture struct {
 	diskReads  []func()
 
 	isWorkerStarted, isQueueFull bool
-	timerDeadline                time.Time
 	submitted                    []*operation.Request
 	auditedReaders               []string
 }
 
 func (f *fixture) GetCredentials() *Credentials            { return f.credentials }
-func (f *fixture) ScheduleTimer(deadline time.Time)        { f.timerDeadline = deadline }
 func (f *fixture) RecordRefusal(wire.RefusalReason, error) {}
 
 func (f *fixture) StartDiskRead(read func()) { f.diskReads = append(f.diskReads, read) }
@@ -205,15 +203,9 @@ func (f *fixture) runJobs() {
 	}
 }
 
-// advanceTime delivers the timers that are due within duration, and one tick.
+// advanceTime delivers one tick after duration.
 func (f *fixture) advanceTime(duration time.Duration) {
-	endTime := f.now.Add(duration)
-	for !f.timerDeadline.IsZero() && !f.timerDeadline.After(endTime) {
-		f.now, f.timerDeadline = f.timerDeadline, time.Time{}
-		f.server.HandleTimer(f.newEffects())
-		f.runJobs()
-	}
-	f.now = endTime
+	f.now = f.now.Add(duration)
 	f.server.HandleTick(f.newEffects())
 	f.runJobs()
 }
@@ -225,14 +217,12 @@ func (f *fixture) requireIdle() {
 		company := &f.server.accounts.companies[index]
 		for _, group := range []*quotas{&company.workloads, &company.operators} {
 			require.Zero(f.t, group.pendingBytes.used.Load(), "pending bytes of member %d", index)
-			require.Zero(f.t, group.relayedBytes.used.Load(), "relayed bytes of member %d", index)
 			require.Zero(f.t, group.blockedWriteBytes.used.Load(), "blocked writes of member %d", index)
 			require.Zero(f.t, group.waitingWriteCost.used.Load(), "waiting writes of member %d", index)
 		}
 	}
 	require.Empty(f.t, f.server.held.frames)
 	require.False(f.t, f.server.HasWaitingWrites())
-	require.True(f.t, f.server.relay.core.GetDeadline().IsZero(), "a relayed frame is in progress")
 }
 
 // testSender keeps the messages that were queued on a connection.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/core/relay"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -31,40 +30,35 @@ type frameRecord struct {
 	number uint64
 	// floor is the sequence number that the member had executed after the frame arrived. That state holds
 	// every write that it had confirmed when the reads began, which is all that R3 needs. No answer is as
-	// of an earlier one, so neither a relay nor a revoked reader can ask for the past.
+	// of an earlier one, so a revoked reader cannot ask for the past.
 	floor         uint64
 	hasFloor      bool
 	readsDigest   wire.Digest
 	useCount      uint32
 	lastUseTimeNs int64
-	// paidReads has a bit per read. A relay or a liar's floor decides how often a read is evaluated, so it is charged once.
+	// paidReads has a bit per read. A Byzantine member's floor decides how often a read is evaluated, so it is charged once.
 	paidReads [wire.MaxFrameLength / 8]byte
 }
 
-// frameJob is one evaluation of a frame, for its client, for another member's relay or for this one's.
+// frameJob is one evaluation of a frame.
 type frameJob struct {
 	connection  *Connection
 	frame       *wire.ReadFrame
 	readsDigest wire.Digest
 	arrivalTime time.Time
 	// byteCount is held in the account's pendingBytes until the frame is answered.
-	byteCount int
-	// A client's frame has requestID. A relay's has request, and channel unless the relay is this replica.
-	requestID       uint64
-	isBusy, isPaced bool
-	request         *wire.RelayRequest
-	channel         Sender
+	byteCount    int
+	requestID    uint64
+	queueDelayMs uint32
+	isPaced      bool
 
 	// evaluator is nil except between the turns of an evaluation.
 	evaluator        *evaluator
-	isCostly         bool // Of the latest evaluation.
 	hasUse           bool
 	blocksConnection bool
 	expiryTime       time.Time // Zero until the frame is held.
-	// epoch is that of the latest answer. For a relayed frame, relayState.mutex guards it.
+	// epoch is that of the latest answer.
 	epoch *membership.Epoch
-	// origin is the client's frame, if this replica's relay asks itself again.
-	origin *frameJob
 	// plansUpdates is set for the first use of a frame that accepts updates, and isUpdate once that has been answered.
 	plansUpdates, isUpdate bool
 	updates                updatePlan
@@ -78,7 +72,6 @@ func (j *frameJob) getAdmittedFlow() *jobFlow {
 	return j.connection.account.getFlow(admittedReads)
 }
 
-// start takes a frame from the client's own connection.
 func (j *frameJob) start(effects *Effects) {
 	if j.frame == nil || len(j.frame.Reads) == 0 || len(j.frame.Reads) > wire.MaxReadFrameBytes {
 		j.finish(nil, fmt.Errorf("%w: %d bytes of reads, expected 1 to %d", ErrInvalidMessage, len(j.frame.GetReads()), wire.MaxReadFrameBytes), effects)
@@ -88,21 +81,20 @@ func (j *frameJob) start(effects *Effects) {
 	j.run(effects)
 }
 
-// moveToBulkClass blocks a client's connection until the job's next turn, because the frame has already left its window.
+// moveToBulkClass blocks a client's connection through the job's next turn, because the frame has already left its window.
 // No correct host sends such a frame, so it is paced.
 func (j *frameJob) moveToBulkClass() {
 	c := j.connection
 	j.isPaced = true
-	if j.blocksConnection = j.request == nil; j.blocksConnection {
-		c.queuedWeight.Add(maxQueuedFrames)
-	}
+	j.blocksConnection = true
+	c.queuedWeight.Add(maxQueuedFrames)
 	c.server.scheduler.submitJob(j, c.account.getFlow(newBulkReads), nil)
 }
 
 func (j *frameJob) run(effects *Effects) {
 	if j.blocksConnection {
 		j.blocksConnection = false
-		j.connection.releaseWeight(maxQueuedFrames)
+		defer j.connection.releaseWeight(maxQueuedFrames)
 	}
 	s := j.connection.server
 	generation := s.held.generation.Load() // Before the attempt, so that no change is missed.
@@ -145,7 +137,6 @@ func (j *frameJob) computeAnswer(now time.Time) (answer *wire.FrameAnswer, err e
 		}
 	}
 	if answer, err = j.evaluator.runTurn(now); !errors.Is(err, errTurnEnded) {
-		j.isCostly = j.evaluator.hasWatches || j.evaluator.workCount > maxCheapWork
 		j.evaluator.release()
 		j.evaluator = nil
 	}
@@ -179,11 +170,10 @@ func (j *frameJob) startEvaluation(now time.Time) (*evaluator, error) {
 		return nil, node.ErrReadHeld
 	}
 	j.epoch = serving.Epoch
-	return c.startEvaluation(j.frame, serving.Epoch, sequence, j.channel != nil)
+	return c.startEvaluation(j.frame, serving.Epoch, sequence)
 }
 
-// takeUse bounds the uses of a frame, so that a relay can neither multiply a client's work nor fill
-// the record of its reads.
+// takeUse bounds the uses of a frame, because only the first is charged to the request rate.
 func (j *frameJob) takeUse() bool {
 	if j.hasUse {
 		return true
@@ -247,41 +237,24 @@ func (c *Connection) findFloor(number, executed uint64) uint64 {
 
 // finish takes an answer or the reason for a refusal.
 func (j *frameJob) finish(answer *wire.FrameAnswer, err error, effects *Effects) {
-	s := j.connection.server
-	switch {
-	case j.request != nil:
-		s.respondToRelay(j, answer, effects)
-	case err == nil && len(j.frame.Tickets) > 0:
-		if err = relay.CheckTickets(j.frame); err != nil {
-			j.replyToClient(nil, err, effects)
-		} else {
-			s.startRelay(j, answer, effects)
-		}
-	case j.isUpdate || err == nil && len(j.updates.blocks) > 0:
+	if j.isUpdate || (err == nil && len(j.updates.blocks) > 0) {
 		j.sendAndAwaitUpdate(answer, effects)
-	default:
-		j.replyToClient([]*wire.FrameAnswer{answer}, err, effects)
+	} else {
+		j.replyToClient(answer, err, effects)
 	}
 }
 
-func (j *frameJob) replyToClient(answers []*wire.FrameAnswer, err error, effects *Effects) {
+func (j *frameJob) replyToClient(answer *wire.FrameAnswer, err error, effects *Effects) {
 	c := j.connection
 	c.account.pendingBytes.Release(j.byteCount)
-	resultBytes := 0
-	for _, answer := range answers {
-		resultBytes += len(answer.GetResults())
-	}
-	if limit := wire.MaxReplicaMessageBytes * 3 / 4; resultBytes > limit {
-		err = fmt.Errorf("%w: results of %d bytes in several rounds, limit %d", ErrOverloaded, resultBytes, limit)
-	}
 	if err == nil {
 		parts := &struct { // One allocation for all.
 			wire.ReplicaMessage
 			body  wire.ReplicaMessage_ReadReply
 			reply wire.ReadReply
 		}{}
-		parts.RequestId, parts.Body, parts.body.ReadReply, parts.reply.Answers = j.requestID, &parts.body, &parts.reply, answers
-		parts.IsBusy = j.isBusy
+		parts.RequestId, parts.Body, parts.body.ReadReply, parts.reply.Answers = j.requestID, &parts.body, &parts.reply, []*wire.FrameAnswer{answer}
+		parts.QueueDelayMs = j.queueDelayMs
 		err = c.queueBoundReply(j.epoch, &parts.ReplicaMessage, effects)
 	}
 	if err != nil {

@@ -85,7 +85,6 @@ func TestRefusedFrameReleasesItsQuota(t *testing.T) {
 		"truncated reads": {func(_ *testClient, frame *wire.ReadFrame) { frame.Reads = frame.Reads[:3] }, reasonInvalid},
 		"too many reads":  {func(_ *testClient, frame *wire.ReadFrame) { frame.Reads = make([]byte, wire.MaxFrameLength+1) }, reasonInvalid},
 		"selection":       {func(_ *testClient, frame *wire.ReadFrame) { frame.Selection = []byte{0, 0} }, reasonInvalid},
-		"partial ticket":  {func(_ *testClient, frame *wire.ReadFrame) { frame.Tickets = []byte{1} }, reasonInvalid},
 		"distant block":   {func(_ *testClient, frame *wire.ReadFrame) { frame.MinSequence = 2 * wire.MaxHealthyLag }, reasonNotServing},
 		"leaving":         {func(c *testClient, _ *wire.ReadFrame) { c.server.StartLeaving() }, reasonNotServing},
 		"no active key":   {func(c *testClient, _ *wire.ReadFrame) { c.node.serving.ActiveKey = nil }, reasonNotServing},
@@ -172,14 +171,13 @@ func TestR5AnswerIsNotAsOfStateBeforeItsEpoch(t *testing.T) {
 // fuzzFixture runs each input on a new connection, and then requires that all quotas are released.
 func fuzzFixture(fuzz *testing.F, f *fixture, handleInput func(client *testClient, encoded []byte)) {
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
-		f.t, f.now, f.timerDeadline, f.lastNumber, f.submitted, f.auditedReaders = t, f.Time, time.Time{}, 0, nil, nil
+		f.t, f.now, f.lastNumber, f.submitted, f.auditedReaders = t, f.Time, 0, nil, nil
 		f.server = NewServer(f.server.config, f.now)
 		client := f.connectClient(f.Companies[0].Operator)
 		handleInput(client, slices.Clone(encoded))
 		f.runJobs()
 		require.False(t, client.connection.IsBlocked())
 		f.advanceTime(2 * writeWaitTimeout)
-		f.advanceTime(2 * writeWaitTimeout) // A held frame may be relayed next.
 		f.requireIdle()
 	})
 }
@@ -190,12 +188,11 @@ func FuzzHandleMessage(fuzz *testing.F) {
 	client, operator := f.connectClient(f.Companies[0].Operator), f.Companies[0].Operator
 	fuzz.Add(wire.Encode(client.buildOpenSession(2, operator)))
 	fuzz.Add(wire.Encode(wrapWrite(f.signRequest(operator, buildPut([]byte(testValue))))))
-	fuzz.Add(wire.Encode(wrapFrame(addTickets(client.buildHeldFrame(buildGet(), buildGet()), 1, 2, 3))))
+	fuzz.Add(wire.Encode(wrapFrame(client.buildHeldFrame(buildGet(), buildGet()))))
 	for _, read := range f.listReadKinds() {
-		fuzz.Add(wire.Encode(wrapFrame(addTickets(client.buildFrame(read), 1, 2))))
+		fuzz.Add(wire.Encode(wrapFrame(client.buildFrame(read))))
 	}
 	fuzzFixture(fuzz, f, func(client *testClient, encoded []byte) {
-		f.connectLinks()
 		client.connection.HandleMessage(encoded, f.newEffects())
 	})
 }
@@ -212,5 +209,19 @@ func TestFrameIsHeldWhileItsClientHasUnreadReplies(t *testing.T) {
 	client.unreadBytes = 0
 	f.advanceTime(TickInterval)
 	require.Contains(t, string(client.receiveAnswers()[0].Results), testValue)
+	f.requireIdle()
+}
+
+func TestR5FrameCannotAskForEarlierState(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectClient(f.Companies[0].Operator)
+	frame, floor := client.buildFrame(buildGet()), f.node.GetExecutedSequence()
+	frame.MinSequence = floor - 1
+	for range wire.MaxFrameUseCount {
+		require.Equal(t, floor, client.exchangeFrame(frame).Sequence, "R5 violated: the member answered below its floor")
+	}
+	client.sendMessage(wrapFrame(frame))
+	client.requireRefusal(reasonInvalid)
+	require.Len(t, f.auditedReaders, wire.MaxFrameUseCount)
 	f.requireIdle()
 }

@@ -46,7 +46,7 @@ func TestRevokedWorkloadSpendsNoRateWithWritesOfAccomplice(t *testing.T) {
 func TestWriteIsChargedToItsSignerOnlyOnConnectionWithItsSession(t *testing.T) {
 	f := newFixture(t)
 	client, signer := f.connectClient(f.enrollReader("first")), f.issueWorkload(1, "signer")
-	bucket := f.server.rates.getBucket(signer.Identity)
+	bucket := f.server.rates.getBuckets(signer.Identity).prompt.Load()
 	tokenCount := bucket.TokensAt(f.now)
 	client.sendMessage(wrapWrite(f.signRequest(signer, buildPut([]byte(testValue))))) // Any replica can replay a request.
 	require.InDelta(t, tokenCount, bucket.TokensAt(f.now), 0.5)

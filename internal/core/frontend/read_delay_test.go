@@ -79,18 +79,6 @@ func TestLargeUndecodableMessagesDelayReading(t *testing.T) {
 	require.Positive(t, client.connection.GetReadDelay(f.now))
 }
 
-// Its work at the other members would not be paced.
-func TestFrameOfDelayedConnectionIsNotRelayed(t *testing.T) {
-	f := newFixture(t)
-	links, client := f.connectLinks(), f.connectClient(f.issueWorkload(0, "flood"))
-	f.countDeliveredMessages(buildSmallFrame, maxQueuedFrames)
-	for range maxQueuedFrames {
-		client.queueMessage(wrapFrame(addTickets(client.buildFrame(buildGet()), 1, 2)))
-	}
-	f.runJobs()
-	require.Less(t, len(links[1].messages), maxQueuedFrames/2)
-}
-
 func TestRefusedWriteDoesNotShortenReadDelay(t *testing.T) {
 	f := newFixture(t)
 	client := f.connectClient(f.issueWorkload(0, "flood"))

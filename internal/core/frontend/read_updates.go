@@ -58,7 +58,7 @@ func (j *frameJob) sendAndAwaitUpdate(answer *wire.FrameAnswer, effects *Effects
 	case !j.isUpdate:
 		heldBytes := j.byteCount // The job still retains the frame.
 		j.byteCount = 0
-		j.replyToClient([]*wire.FrameAnswer{answer}, nil, effects)
+		j.replyToClient(answer, nil, effects)
 		j.byteCount = heldBytes
 	case answer != nil:
 		if len(answer.Results) > wire.MaxUpdateResultBytes {

@@ -13,32 +13,36 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const quotaReloadInterval = time.Second
+const (
+	quotaReloadInterval = time.Second
+	// delayedRateSeconds is how long unused rate stays available to delayed reads.
+	delayedRateSeconds = 10
+)
 
-// rateBucket holds one second of its rate. It is nil, and admits everything, until the replica has read the quota.
-type rateBucket = atomic.Pointer[rate.Limiter]
+// rateBuckets limit one group of identities. They are nil, and admit everything, until the replica has read the quota.
+//
+// An outage or a Byzantine gateway makes hosts release many reads together, although their rate is within the quota.
+// So delayed reads are charged only to total, which holds delayedRateSeconds of the rate. prompt holds one second.
+type rateBuckets struct{ prompt, total atomic.Pointer[rate.Limiter] }
 
-// companyBuckets has two buckets per company, so that its workloads cannot lock its operators out.
-type companyBuckets [wire.MaxMemberCount]struct{ workloads, operators rateBucket }
-
-func (b *companyBuckets) getBucket(identity *membership.Identity) *rate.Limiter {
-	if identity.Role == pki.RoleWorkload {
-		return b[identity.Member].workloads.Load()
+func (b *rateBuckets) setRate(limit int) {
+	if current := b.prompt.Load(); current == nil || current.Burst() != limit {
+		b.prompt.Store(rate.NewLimiter(rate.Limit(limit), limit))
+		b.total.Store(rate.NewLimiter(rate.Limit(limit), delayedRateSeconds*limit))
 	}
-	return b[identity.Member].operators.Load()
 }
 
-// requestRates keeps what a relay forwards out of the buckets that decide a client's own requests. A relay chooses
-// when a ticket arrives, so it could empty those with stored ones (R8).
+// requestRates has two groups per company, so that its workloads cannot lock its operators out.
 type requestRates struct {
-	// companies pay for what arrives on client connections. totals pay for that too, and for relayed reads, which
-	// are all that they refuse.
-	companies, totals companyBuckets
-	reloadTime        time.Time // Only HandleTick uses it.
+	companies  [wire.MaxMemberCount]struct{ workloads, operators rateBuckets }
+	reloadTime time.Time // Only HandleTick uses it.
 }
 
-func (r *requestRates) getBucket(identity *membership.Identity) *rate.Limiter {
-	return r.companies.getBucket(identity)
+func (r *requestRates) getBuckets(identity *membership.Identity) *rateBuckets {
+	if identity.Role == pki.RoleWorkload {
+		return &r.companies[identity.Member].workloads
+	}
+	return &r.companies[identity.Member].operators
 }
 
 // rateCharge is what one frame spends from one bucket, whose lock it so takes only twice.
@@ -85,13 +89,14 @@ func (c *rateCharges) settle(now time.Time) {
 	*c = (*c)[:0]
 }
 
-func (c *rateCharges) hasTokens(rates *requestRates, identity *membership.Identity, isRelayed bool, now time.Time) bool {
-	return c.findCharge(rates.getBucket(identity), now).hasTokens() && (!isRelayed || c.findCharge(rates.totals.getBucket(identity), now).hasTokens())
+func (c *rateCharges) hasTokens(buckets *rateBuckets, isDelayed bool, now time.Time) bool {
+	return c.findCharge(buckets.total.Load(), now).hasTokens() && (isDelayed || c.findCharge(buckets.prompt.Load(), now).hasTokens())
 }
 
-func (c *rateCharges) addCost(rates *requestRates, identity *membership.Identity, isRelayed bool, cost int, now time.Time) {
-	if c.findCharge(rates.totals.getBucket(identity), now).cost += cost; !isRelayed {
-		c.findCharge(rates.getBucket(identity), now).cost += cost
+func (c *rateCharges) addCost(buckets *rateBuckets, isDelayed bool, cost int, now time.Time) {
+	c.findCharge(buckets.total.Load(), now).cost += cost
+	if !isDelayed {
+		c.findCharge(buckets.prompt.Load(), now).cost += cost
 	}
 }
 
@@ -106,10 +111,10 @@ func computeRateCost(query *wire.Query) int {
 // ChargeRequest takes cost from the rate of the identity's company, or returns ErrRateLimited.
 func (s *Server) ChargeRequest(identity *membership.Identity, cost int, now time.Time) error {
 	charges := make(rateCharges, 0, 2)
-	if !charges.hasTokens(&s.rates, identity, false, now) {
+	if !charges.hasTokens(s.rates.getBuckets(identity), false, now) {
 		return ErrRateLimited
 	}
-	charges.addCost(&s.rates, identity, false, cost, now)
+	charges.addCost(s.rates.getBuckets(identity), false, cost, now)
 	charges.settle(now)
 	return nil
 }
@@ -132,11 +137,9 @@ func (s *Server) updateRates(now time.Time) {
 		// A replica that cannot read answers no client either, and keeps the previous rate.
 		result, _ := s.ReadLocally(&membership.Identity{Member: member}, &wire.Query{Kind: &wire.Query_Quota{Quota: &wire.QuotaQuery{}}})
 		limit, buckets := int(result.GetQuota().GetQuota().GetMaxRequestsPerSecond()), &s.rates.companies[member]
-		if current := buckets.workloads.Load(); limit > 0 && (current == nil || current.Burst() != limit) {
-			totals := &s.rates.totals[member]
-			for _, bucket := range []*rateBucket{&buckets.workloads, &buckets.operators, &totals.workloads, &totals.operators} {
-				bucket.Store(rate.NewLimiter(rate.Limit(limit), limit))
-			}
+		if limit > 0 {
+			buckets.workloads.setRate(limit)
+			buckets.operators.setRate(limit)
 		}
 	}
 }

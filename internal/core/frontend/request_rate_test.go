@@ -3,18 +3,15 @@ package frontend
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // connectLimitedOperator returns a client whose company may make requestCount requests per second.
 func (f *fixture) connectLimitedOperator(requestCount int) *testClient {
-	f.server.rates.companies[0].operators.Store(rate.NewLimiter(rate.Limit(requestCount), requestCount))
-	f.server.rates.totals[0].operators.Store(rate.NewLimiter(rate.Limit(requestCount), requestCount))
+	f.server.rates.companies[0].operators.setRate(requestCount)
 	return f.connectClient(f.Companies[0].Operator)
 }
 
@@ -28,21 +25,6 @@ func TestEachReadOfRepeatedFrameIsChargedOnce(t *testing.T) {
 	for range 2 {
 		require.Equal(t, []wire.RefusalReason{reasonNone, reasonNone, reasonRateLimited}, listRefusals(client.exchangeFrame(frame)))
 	}
-}
-
-func TestR8StoredTicketsLeaveRateOfDirectRequests(t *testing.T) {
-	f := newFixture(t)
-	client := f.connectLimitedOperator(2)
-	relayGet := func() wire.RefusalReason {
-		return listRefusals(f.relayRequest(client.buildRelayRequest(client.buildFrame(buildGet()))))[0]
-	}
-	require.Equal(t, []wire.RefusalReason{reasonNone, reasonNone, reasonRateLimited}, []wire.RefusalReason{relayGet(), relayGet(), relayGet()})
-	client.requireValue()
-	client.requireValue()
-
-	// Both kinds together stay within the rate.
-	f.now = f.now.Add(time.Second)
-	require.Equal(t, reasonRateLimited, relayGet())
 }
 
 func TestReadOfMoreWatchesThanTokensPassesOnce(t *testing.T) {
@@ -59,4 +41,18 @@ func TestPollOfWatchFitsLowestRate(t *testing.T) {
 	poll := &wire.Read{Session: 1, Query: &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: testNamespace + "/", IsStart: true}}}}
 	require.Equal(t, []wire.RefusalReason{reasonNone}, listRefusals(client.exchangeFrame(client.buildFrame(poll))))
 	client.requireValue()
+}
+
+func TestL3DelayedReadsUseOnlyRateThatWasLeftUnused(t *testing.T) {
+	const limit = 2
+	f := newFixture(t)
+	client := f.connectLimitedOperator(limit)
+	sendDelayedReads := func(count int) []wire.RefusalReason {
+		frame := client.buildFrame(slices.Repeat([]*wire.Read{buildGet()}, count)...)
+		frame.IsDelayed = true
+		return listRefusals(client.exchangeFrame(frame))
+	}
+	require.NotContains(t, sendDelayedReads(delayedRateSeconds*limit-1), reasonRateLimited)
+	client.requireValue()
+	require.Equal(t, []wire.RefusalReason{reasonRateLimited}, sendDelayedReads(1))
 }

@@ -12,7 +12,7 @@ import (
 // revokeWorkload returns a check that the workload has since added no audit record and spent none of its company's rate.
 func (f *fixture) revokeWorkload(key pkitest.Key) (requireNoEffect func()) {
 	f.applyOperation(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: key.Identity.ID}}}})
-	bucket := f.server.rates.getBucket(key.Identity)
+	bucket := f.server.rates.getBuckets(key.Identity).prompt.Load()
 	tokenCount, recordCount := bucket.TokensAt(f.now), len(f.auditedReaders)
 	return func() {
 		f.t.Helper()
@@ -46,8 +46,7 @@ func TestRevokedWorkloadReadsNothingAndAffectsNothing(t *testing.T) {
 			client, read := f.connectClient(key), f.listReadKinds()[name]
 			client.requireValue()
 			require.Equal(t, []string{key.Identity.ID}, f.auditedReaders)
-			begun, begunRelayed := client.buildFrame(read), client.buildFrame(read)
-			admittedAnswer := f.relayRequest(client.buildRelayRequest(begunRelayed))
+			begun := client.buildFrame(read)
 			for range 2 { // An admitted reader may use a frame as of an earlier block.
 				require.Equal(t, []wire.RefusalReason{reasonNone}, listRefusals(client.exchangeFrame(begun)))
 				f.executeBlock()
@@ -60,10 +59,6 @@ func TestRevokedWorkloadReadsNothingAndAffectsNothing(t *testing.T) {
 				require.NotContains(t, results, testNamespace)
 				requireNoEffect()
 			}
-			answer := f.relayRequest(client.buildRelayRequest(begunRelayed))
-			require.NotEqual(t, admittedAnswer.Statements, answer.Statements)
-			f.relayRequest(client.buildRelayRequest(client.buildFrame(read)))
-			requireNoEffect()
 		})
 	}
 }

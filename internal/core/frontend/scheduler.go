@@ -20,7 +20,7 @@ var tierWeights = [tierCount]int64{regularTier: 32, excessTier: 4}
 type jobClass int
 
 const (
-	// admittedReads were already paid for elsewhere: other relays' frames, second rounds and held frames.
+	// admittedReads were already paid for: second rounds and held frames.
 	admittedReads jobClass = iota
 	newReads
 	// Bulk frames have classes of their own, so that no backlog of lists and watches delays a small read.
@@ -35,9 +35,8 @@ const (
 
 const timeQuantum = int64(50 * time.Microsecond)
 
-// A frame is answered by q-1 other members for each relay, so admittedReads gets more than that multiple
-// of newReads. Frames then wait only where they enter, and the members of one frame answer at about the
-// same time, in the same state. Writes get more than new reads, because they pass several queues in turn.
+// admittedReads get the most, because they must be answered while their floor is in the history. Writes get
+// more than new reads, because they pass several queues in turn.
 var classWeights = [jobClassCount]int64{admittedReads: 64, newReads: 8, admittedBulkReads: 24, newBulkReads: 3, newWrites: 40, newBulkWrites: 8, otherRequests: 8}
 
 var (

@@ -116,12 +116,14 @@ func TestFloodInEveryClassLeavesMostTimeToOthers(t *testing.T) {
 }
 
 func TestBacklogOfOneClassDelaysNoOtherOfSameIdentity(t *testing.T) {
-	queueRelayRequest := func(c *testClient, frame *wire.ReadFrame) {
-		require.NoError(t, c.server.HandleRelayRequest(&c.testSender, wire.Encode(c.buildRelayRequest(frame)), c.newEffects()))
+	// Each client has used these numbers before the backlog.
+	const usedNumber, usedBulkNumber = 100, 101
+	buildUsedFrame := func(number uint64) *wire.ReadFrame {
+		return &wire.ReadFrame{Number: number, Reads: wire.AppendPacked(nil, buildGet())}
 	}
 	senders := map[string]func(*testClient){
-		"relayed read":      func(c *testClient) { queueRelayRequest(c, c.buildFrame(buildGet())) },
-		"relayed bulk read": func(c *testClient) { queueRelayRequest(c, c.buildBulkFrame(buildGet())) },
+		"second round":      func(c *testClient) { c.queueMessage(wrapFrame(buildUsedFrame(usedNumber))) },
+		"second bulk round": func(c *testClient) { c.queueMessage(wrapFrame(buildUsedFrame(usedBulkNumber))) },
 		"read":              func(c *testClient) { c.queueMessage(wrapFrame(c.buildFrame(buildGet()))) },
 		"bulk read":         func(c *testClient) { c.queueMessage(wrapFrame(c.buildBulkFrame(buildGet()))) },
 		"write": func(c *testClient) {
@@ -135,6 +137,8 @@ func TestBacklogOfOneClassDelaysNoOtherOfSameIdentity(t *testing.T) {
 			var clients [21]*testClient
 			for index := range clients {
 				clients[index] = f.connectClient(f.Companies[0].Operator)
+				clients[index].exchangeFrame(buildUsedFrame(usedNumber))
+				clients[index].exchangeFrame(buildUsedFrame(usedBulkNumber))
 			}
 			for _, client := range clients[1:] {
 				sendBacklog(client)

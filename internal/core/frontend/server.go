@@ -1,5 +1,5 @@
-// Package frontend is the side of a replica that faces clients: sessions, bindings, frames of reads, the
-// relay, waiting writes, and the scheduler that shares the CPU among them.
+// Package frontend is the side of a replica that faces clients: sessions, bindings, frames of reads,
+// waiting writes, and the scheduler that shares the CPU among them.
 //
 // It has no I/O, clock or goroutine. Its driver passes in messages and the time, runs its jobs on a fixed
 // number of workers, and flushes the connections in Effects. Every method is safe for concurrent use.
@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/core/relay"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -20,6 +19,9 @@ import (
 
 // TickInterval is how often the driver calls HandleTick.
 const TickInterval = 100 * time.Millisecond
+
+// hostProofCacheCapacity covers the hosts that open further sessions at about the same time.
+const hostProofCacheCapacity = 16 << 10
 
 // Node is the concurrent part of *node.Node, which documents the methods.
 type Node interface {
@@ -48,13 +50,11 @@ type Driver interface {
 	StartWorker()
 	// StartDiskRead calls read, which waits for the disk, apart from the workers.
 	StartDiskRead(read func())
-	// ScheduleTimer asks for a call of HandleTimer, in place of any earlier request.
-	ScheduleTimer(deadline time.Time)
 	RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer)
 	RecordRefusal(reason wire.RefusalReason, cause error)
 }
 
-// Sender is the sending half of a connection, as *transport.Conn documents it.
+// Sender is the sending half of a channel, as *terminator.Channel documents it.
 type Sender interface {
 	Queue(messages ...wire.Encodable) error
 	Flush()
@@ -72,7 +72,6 @@ type Effects struct {
 	// IsBusy reports that the caller has a backlog of messages. A job then waits for its turn.
 	IsBusy  bool
 	senders []Flusher
-	relay   relay.Effects
 	// unfinishedJob is set by a job that needs another turn.
 	unfinishedJob job
 	// The job of a paced message sets these. The connection's account may change before the job is charged.
@@ -129,8 +128,8 @@ type Counters struct {
 	// DiskReadCount counts the queries that have waited for the disk apart from the workers.
 	DiskReadCount atomic.Uint64
 
-	ReadCount, WriteCount, RelayedReadCount, ResumedSessionCount, InvalidTicketCount atomic.Uint64
-	SessionCount                                                                     atomic.Int64
+	ReadCount, WriteCount, ResumedSessionCount atomic.Uint64
+	SessionCount                               atomic.Int64
 }
 
 // Server is one replica's front end.
@@ -148,24 +147,22 @@ type Server struct {
 	held              heldFrames
 	writes            writeTracker
 	keyHints          keyHints
-	relay             relayState
 	// announcedStepCount belongs to HandleTick.
 	announcedStepCount int
 
 	connectionMutex sync.RWMutex
-	// connections holds the authenticated ones, by the ID in their tickets.
+	// connections holds the authenticated ones, by their channel IDs.
 	connections map[uint64]*Connection
 }
 
 // NewServer returns a Server without connections.
 func NewServer(config Config, now time.Time) *Server {
 	s := &Server{config: config, node: config.Node, connections: map[uint64]*Connection{}}
-	s.sessionSignatures = signature.NewVerifier(config.ConnectionLimit) // All sessions of a connection repeat its host proof.
+	s.sessionSignatures = signature.NewVerifier(hostProofCacheCapacity) // All sessions of a connection repeat its host proof.
 	s.scheduler.initialize(config)
 	s.accounts.initialize(&s.scheduler, config.ConnectionLimit)
 	s.writes.initialize()
 	s.keyHints.byNamespace = map[string]*namespaceReaders{}
-	s.relay.core, s.relay.pacer = relay.New(config.Self, now), newRelayPacer()
 	return s
 }
 

@@ -108,7 +108,7 @@ func (c *Connection) explainInvalidSession(members *membership.MemberList, messa
 
 func (c *Connection) joinAccount(identity *membership.Identity) error {
 	s := c.server
-	owner, isReserved, err := s.accounts.acquireConnection(c.pool, identity, s.node.GetServingState().Members.GetVoterCount())
+	owner, isReserved, err := s.accounts.acquireConnection(identity, s.node.GetServingState().Members.GetVoterCount())
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,7 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 	c.client.EndAuthentication(identity)
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
-	if id := c.relayKey.ConnectionID; s.connections[id] == nil {
+	if id := c.id; s.connections[id] == nil {
 		s.connections[id] = c
 	}
 	return nil

@@ -26,10 +26,10 @@ const (
 var errNotQueued = fmt.Errorf("%w: the request queue is full or not ready", ErrOverloaded)
 
 type writeWaiter struct {
-	connection *Connection
-	requestID  uint64
-	isBusy     bool
-	deadline   time.Time
+	connection   *Connection
+	requestID    uint64
+	queueDelayMs uint32
+	deadline     time.Time
 	// heldCost is held in the account's waitingWriteCost. Until that has space, blockedRequest and its cost are set instead.
 	heldCost, blockedCost int
 	blockedRequest        *operation.Request
@@ -237,5 +237,5 @@ func (w writeWaiter) finish(refusal error, effects *Effects) {
 
 func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error {
 	reply := &wire.WriteReply{Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature}
-	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, IsBusy: w.isBusy, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
+	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, QueueDelayMs: w.queueDelayMs, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
 }

@@ -42,7 +42,8 @@ type Host struct {
 	holdDeadline time.Time
 }
 
-// AddHost takes a new connection. onAuthenticated, which must not block, is called once f+1 members have stated that it has a session.
+// AddHost takes a new connection. onAuthenticated, which must not block, is called once the gateway's own member or
+// f+1 others have stated that it has a session.
 func (s *Switch) AddHost(sink Sink, onAuthenticated func(), effects *Effects) *Host {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -149,7 +150,7 @@ func (h *Host) recordSession(member int) {
 	if h.isAuthenticated {
 		return
 	}
-	if h.withSession.Add(member); h.withSession.GetCount() > h.owner.getFaultCount() {
+	if h.withSession.Add(member); member == h.owner.ownMember || h.withSession.GetCount() > h.owner.getFaultCount() {
 		h.isAuthenticated = true
 		h.onAuthenticated()
 	}

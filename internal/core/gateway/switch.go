@@ -61,6 +61,7 @@ type link struct {
 
 // Switch is the state of one gateway.
 type Switch struct {
+	ownMember     int
 	getFaultCount func() int
 
 	mutex      sync.Mutex
@@ -72,9 +73,9 @@ type Switch struct {
 	statistics Statistics
 }
 
-// NewSwitch returns a Switch without links. getFaultCount returns f of the current member list.
-func NewSwitch(getFaultCount func() int) *Switch {
-	return &Switch{getFaultCount: getFaultCount, hosts: map[uint64]*Host{}}
+// NewSwitch returns a Switch without links, for the company of ownMember. getFaultCount returns f of the current member list.
+func NewSwitch(ownMember int, getFaultCount func() int) *Switch {
+	return &Switch{ownMember: ownMember, getFaultCount: getFaultCount, hosts: map[uint64]*Host{}}
 }
 
 // GetStatistics returns the current figures.

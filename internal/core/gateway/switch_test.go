@@ -15,6 +15,8 @@ func (s *testSink) QueuePacket(packet channel.Packet) { s.queued = append(s.queu
 func (s *testSink) Flush()                            { s.flushed, s.queued = append(s.flushed, s.queued...), nil }
 func (*testSink) Close()                              {}
 
+const ownMember = 6
+
 type fixture struct {
 	*Switch
 	effects         Effects
@@ -26,7 +28,7 @@ type fixture struct {
 
 // newFixture has one host with a route to each member.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Switch: NewSwitch(func() int { return 2 }), effects: Effects{Now: time.Unix(1, 0)}}
+	f := &fixture{Switch: NewSwitch(ownMember, func() int { return 2 }), effects: Effects{Now: time.Unix(1, 0)}}
 	f.host = f.AddHost(&f.hostSink, func() { f.isAuthenticated = true }, &f.effects)
 	for member := range f.links {
 		f.SetLink(member, &f.links[member], &f.effects)
@@ -108,4 +110,11 @@ func TestRoutesEndWithSuccessorHostAndLink(t *testing.T) {
 	require.Equal(t, []channel.Packet{{Kind: channel.ReachablePacket, Body: []byte{7: 0x3f}}}, f.hostSink.flushed)
 	require.Equal(t, channel.ClosePacket, f.links[5].flushed[1].Kind)
 	require.Zero(t, f.GetStatistics().RouteCount)
+}
+
+// An embedded gateway that reaches no other member must still serve the channels to its own replica.
+func TestG2OwnMemberAloneAuthenticatesHost(t *testing.T) {
+	f := newFixture(t)
+	f.sendReply(ownMember, 0, channel.FlagHasSession)
+	require.True(t, f.isAuthenticated)
 }

@@ -151,9 +151,6 @@ func (s sender) Queue(messages ...wire.Encodable) error {
 	return nil
 }
 
-// Flush does nothing, because TakeEffects sends what is queued.
-func (sender) Flush() {}
-
 func (s sender) Close() {
 	if s.channel.stream == s.stream {
 		s.channel.fail(errClosedByHost)

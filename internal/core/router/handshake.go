@@ -86,9 +86,7 @@ func (r *Router) SendHandshake(now time.Time, handshake *Handshake, sent []byte)
 	if handshake.sendTime.IsZero() {
 		handshake.sendTime = now
 	}
-	for chunk := range slices.Chunk(sent, channel.MaxFragmentBytes) {
-		p.gateway.getSink().QueuePacket(channel.Packet{Kind: channel.HandshakePacket, Address: p.address, Body: chunk})
-	}
+	channel.QueueHandshake(p.gateway.getSink(), p.address, sent)
 }
 
 func (h *Handshake) deliverBytes(now time.Time, received []byte) {

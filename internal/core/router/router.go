@@ -32,7 +32,7 @@ type Config struct {
 	Seed         uint64
 }
 
-// Effects lists what the driver must do. Unflushed and Dials of the Host's effects are empty.
+// Effects lists what the driver must do. Dials of the Host's effects is empty.
 type Effects struct {
 	clientcore.Effects
 	// UnflushedGateways have queued packets.
@@ -99,7 +99,7 @@ func (r *Router) TakeEffects(now time.Time, effects *Effects) {
 		}
 		r.channels[dial.Member].startOpening(dial)
 	}
-	effects.Dials, effects.Unflushed, r.hasDemand = nil, effects.Unflushed[:0], r.host.HasDemand()
+	effects.Dials, r.hasDemand = nil, r.host.HasDemand()
 	r.sendFragments()
 	for _, c := range r.channels {
 		switch c.state {

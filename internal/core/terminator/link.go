@@ -163,9 +163,7 @@ func (l *Link) handleProbe(packet channel.Packet, effects *frontend.Effects) {
 
 // SendHandshake sends bytes of the route's TLS handshake.
 func (r *Route) SendHandshake(sent []byte) {
-	for chunk := range slices.Chunk(sent, channel.MaxFragmentBytes) {
-		r.Link.sink.QueuePacket(channel.Packet{Kind: channel.HandshakePacket, Address: r.address, Body: chunk})
-	}
+	channel.QueueHandshake(r.Link.sink, r.address, sent)
 	r.Link.sink.Flush()
 }
 

@@ -90,8 +90,8 @@ type MemberStatus struct {
 }
 
 // GetStatus asks every replica, which also opens the session on all of them. It returns one entry
-// per member once all have answered or failed, or after timeout, or when ctx ends. With gateways, timeout
-// starts when a quorum has answered, or after maxGatewayFailoverDelay.
+// per member once all have answered or failed, or after timeout, or when ctx ends. timeout
+// starts when f+1 voters have answered, or after maxGatewayFailoverDelay.
 func (s *Session) GetStatus(ctx context.Context, timeout time.Duration) ([]MemberStatus, error) {
 	for {
 		if err := s.CheckOpen(); err != nil {
@@ -107,12 +107,9 @@ func (s *Session) GetStatus(ctx context.Context, timeout time.Duration) ([]Membe
 
 func (s *Session) requestStatuses(ctx context.Context, timeout time.Duration) []MemberStatus {
 	request := &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}
-	if s.pool.router == nil {
-		return s.callEveryMember(ctx, timeout, request, func() {})
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return s.callEveryMember(ctx, maxGatewayFailoverDelay+timeout, request, func() { time.AfterFunc(timeout, cancel) })
+	return s.callEveryMember(ctx, maxGatewayFailoverDelay+timeout, request, s.pool.GetMembers().GetFaultCount()+1, func() { time.AfterFunc(timeout, cancel) })
 }
 
 // OpenEverywhere proves the session to every replica ahead of its first request. It returns when all have
@@ -120,7 +117,7 @@ func (s *Session) requestStatuses(ctx context.Context, timeout time.Duration) []
 func (s *Session) OpenEverywhere(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}, func() {
+	s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}, s.pool.GetMembers().GetQuorumSize(), func() {
 		delay := maxDelayAfterQuorum // A silent member must leave the caller time for its requests.
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			delay = min(delay, time.Until(deadline)/4)
@@ -129,8 +126,8 @@ func (s *Session) OpenEverywhere(ctx context.Context, timeout time.Duration) {
 	})
 }
 
-// callEveryMember calls onQuorum once a quorum of voters has replied.
-func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage, onQuorum func()) []MemberStatus {
+// callEveryMember calls onReplies once voterCount voters have replied.
+func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage, voterCount int, onReplies func()) []MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var replyCount atomic.Int64
@@ -145,8 +142,8 @@ func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, me
 		}
 		callers.Go(func() {
 			reply, err := s.callMember(ctx, member, message)
-			if err == nil && members.IsVoter(member) && replyCount.Add(1) == int64(members.GetQuorumSize()) {
-				onQuorum()
+			if err == nil && members.IsVoter(member) && replyCount.Add(1) == int64(voterCount) {
+				onReplies()
 			}
 			status.Report, status.Err, status.ArrivalTime = reply.GetStatusReport(), err, time.Now()
 			switch status.RoundTrip = status.ArrivalTime.Sub(startTime); {

@@ -1,14 +1,38 @@
 package connpool
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/router"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
+
+const (
+	// connectTimeout is short so that a healed network is noticed before TCP's own backoff ends.
+	connectTimeout = 1500 * time.Millisecond
+	// handshakeTimeout outlasts a busy replica's queue.
+	handshakeTimeout = 10 * time.Second
+)
+
+func (p *Pool) getAddress(members *membership.MemberList, member int) string {
+	entry := members.Members[member]
+	return cmp.Or(p.config.Addresses[entry.Name], entry.ClientAddress)
+}
+
+// countUntrustedServer requires the mutex.
+func (p *Pool) countUntrustedServer(handshakeErr error) {
+	if errors.Is(handshakeErr, pki.ErrUntrustedChain) || errors.Is(handshakeErr, pki.ErrWrongRole) || errors.Is(handshakeErr, transport.ErrWrongMember) {
+		p.host.RecordUntrustedServer()
+	}
+}
 
 // routerDriver implements router.Driver. Its methods run under the pool's mutex.
 type routerDriver struct{ *Pool }
@@ -36,7 +60,7 @@ func (p *Pool) connectGateway(ctx context.Context, dial *router.Dial) (*transpor
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	tcp, err := transport.DialTCP(ctx, address, connectTimeout)
+	tcp, err := p.dialTCP(ctx, address, connectTimeout)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"log/slog"
 	mathrand "math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/router"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -44,20 +46,18 @@ type Config struct {
 	Addresses map[string]string
 	// GatewayAddresses lists the gateways of the host's company, the preferred one first.
 	GatewayAddresses []string
-	// HasDirectReads is clientcore.Config.HasDirectReads.
-	HasDirectReads bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
-// Pool is one host's connections, one per member. It is safe for concurrent use.
+// Pool is one host's channels, one per member, and its connections to gateways. It is safe for concurrent use.
 type Pool struct {
 	config  Config
 	members atomic.Pointer[membership.MemberList]
 	watches watchSet
 	rewind  rewindTracker
-	// serveConnection is dialAndReceive, except in tests.
-	serveConnection func(dial clientcore.Dial, address string) error
+	// dialTCP is transport.DialTCP, except in tests.
+	dialTCP func(ctx context.Context, address string, timeout time.Duration) (net.Conn, error)
 
 	lifetime   context.Context // Ends at Close, under mutex.
 	cancel     context.CancelFunc
@@ -65,9 +65,8 @@ type Pool struct {
 	// saveMutex orders the calls of OnMembersChange.
 	saveMutex sync.Mutex
 
-	mutex sync.Mutex
-	host  *clientcore.Host
-	// router is nil without a configured gateway.
+	mutex  sync.Mutex
+	host   *clientcore.Host
 	router *router.Router
 	timer  *time.Timer
 	// timerDeadline is zero unless the timer runs.
@@ -84,14 +83,10 @@ func NewPool(config Config) *Pool {
 	}
 	hostConfig := clientcore.Config{
 		ClusterID: config.ClusterID, Members: config.Members, HostKey: signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)),
-		HasDirectReads: config.HasDirectReads || len(config.GatewayAddresses) > 0,
 	}
 	rand.Read(hostConfig.Seed[:])
-	pool := &Pool{config: config, host: clientcore.NewHost(hostConfig)}
-	if len(config.GatewayAddresses) > 0 {
-		pool.router = router.New(router.Config{Host: pool.host, Driver: routerDriver{pool}, GatewayCount: len(config.GatewayAddresses), Seed: mathrand.Uint64()})
-	}
-	pool.serveConnection = pool.dialAndReceive
+	pool := &Pool{config: config, host: clientcore.NewHost(hostConfig), dialTCP: transport.DialTCP}
+	pool.router = router.New(router.Config{Host: pool.host, Driver: routerDriver{pool}, GatewayCount: len(config.GatewayAddresses), Seed: mathrand.Uint64()})
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
 	pool.members.Store(config.Members)
@@ -117,11 +112,7 @@ func (p *Pool) unlockHost(now time.Time) {
 	effects := effectsPool.Get().(*router.Effects)
 	defer effectsPool.Put(effects)
 	p.hasDeferredStarts.Store(false)
-	if p.router != nil {
-		p.router.TakeEffects(now, effects)
-	} else {
-		p.host.TakeEffects(now, &effects.Effects)
-	}
+	p.router.TakeEffects(now, effects)
 	effects.Completed = p.countCompletions(effects.Completed)
 	// A timer that is too early costs one call, and moving it after every event would cost more.
 	if deadline := effects.Deadline; deadline.IsZero() && !p.timerDeadline.IsZero() {
@@ -131,17 +122,11 @@ func (p *Pool) unlockHost(now time.Time) {
 		p.timerDeadline = deadline
 		p.timer.Reset(deadline.Sub(now))
 	}
-	for _, dial := range effects.Dials {
-		p.startGoroutine(func() { p.runConnection(dial) })
-	}
 	if effects.AdoptedMembers != nil {
 		p.members.Store(effects.AdoptedMembers)
 	}
 	p.mutex.Unlock()
 
-	for _, sender := range effects.Unflushed {
-		sender.Flush()
-	}
 	for _, sink := range effects.UnflushedGateways {
 		sink.Flush()
 	}
@@ -188,9 +173,8 @@ func (p *Pool) saveMembers() {
 // Close ends all connections. Requests in progress fail with clientcore.ErrClosed.
 func (p *Pool) Close() {
 	now := p.lockHost()
-	if p.host.Close(now); p.router != nil {
-		p.router.CloseGateways(now, clientcore.ErrClosed)
-	}
+	p.host.Close(now)
+	p.router.CloseGateways(now, clientcore.ErrClosed)
 	p.cancel()
 	p.unlockHost(now)
 	p.watches.endWatches(p.watches.getWatches(), clientcore.ErrClosed)
@@ -200,9 +184,8 @@ func (p *Pool) Close() {
 // CloseConnections ends the current connections. Requests and watches continue on new ones.
 func (p *Pool) CloseConnections() {
 	now := p.lockHost()
-	if p.host.CloseConnections(now, errReconnect); p.router != nil {
-		p.router.CloseGateways(now, errReconnect)
-	}
+	p.host.CloseConnections(now, errReconnect)
+	p.router.CloseGateways(now, errReconnect)
 	p.unlockHost(now)
 }
 
@@ -213,7 +196,9 @@ func (p *Pool) GetMembers() *membership.MemberList { return p.members.Load() }
 func (p *Pool) GetStatistics() clientcore.Statistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.host.GetStatistics()
+	statistics := p.host.GetStatistics()
+	statistics.ForgedRecordCount = p.router.GetStatistics().ForgedRecordCount
+	return statistics
 }
 
 // GetMemberCounters returns one entry per member.

@@ -2,11 +2,13 @@ package connpool
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
+	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,48 +18,26 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/testing/channeltest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// memoryLink is one connection to a scripted replica.
-type memoryLink struct {
-	requests chan *wire.ClientMessage
-	replies  chan *wire.ReplicaMessage
-	ctx      context.Context
-	cancel   context.CancelFunc
-}
-
-func (l *memoryLink) Queue(messages ...wire.Encodable) error {
-	for _, message := range messages {
-		request := &wire.ClientMessage{}
-		if err := request.UnmarshalVT(wire.AppendEncoded(nil, message, message.SizeVT())); err != nil {
-			return err
-		}
-		l.requests <- request
-	}
-	return nil
-}
-
-func (l *memoryLink) Flush() {}
-func (l *memoryLink) Close() { l.cancel() }
 
 // memoryCluster serves one Pool without sockets, so that it runs on the clock of synctest.
 type memoryCluster struct {
 	*replicatest.Cluster
-	pool      *Pool
-	links     [7]atomic.Pointer[memoryLink]
-	dialCount atomic.Int64
+	pool  *Pool
+	links [7]atomic.Pointer[channeltest.Conn]
 }
 
 func startMemoryCluster(t *testing.T) *memoryCluster {
 	cluster, err := replicatest.NewCluster(time.Now, nil)
 	require.NoError(t, err)
 	c := &memoryCluster{Cluster: cluster, pool: NewPool(Config{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList})}
-	c.pool.serveConnection = c.serveConnection
+	c.pool.dialTCP = c.dialGateway
 	resetWaiters := func() { waiters = sync.Pool{New: waiters.New} } // A channel must not enter or leave a bubble.
 	resetWaiters()
 	t.Cleanup(resetWaiters)
@@ -74,49 +54,39 @@ func startMemoryCluster(t *testing.T) *memoryCluster {
 	return c
 }
 
-func (c *memoryCluster) serveConnection(dial clientcore.Dial, _ string) error {
-	const queueLength = 1024
-	link, exporter := &memoryLink{requests: make(chan *wire.ClientMessage, queueLength), replies: make(chan *wire.ReplicaMessage, queueLength)}, fmt.Append(nil, c.dialCount.Add(1))
-	link.ctx, link.cancel = context.WithCancel(c.pool.lifetime)
-	defer link.Close()
-	c.links[dial.Member].Store(link)
-	replica := c.Replicas[dial.Member].Accept(exporter, func(reply *wire.ReplicaMessage) {
-		select {
-		case link.replies <- reply:
-		case <-link.ctx.Done():
-		}
-	})
-	now := c.pool.lockHost()
-	err := c.pool.host.HandleConnected(now, dial.Member, clientcore.Connection{Sender: link, Exporter: exporter, Members: dial.Members})
-	c.pool.unlockHost(now)
-	for err == nil {
-		select {
-		case request := <-link.requests:
-			replica.HandleMessage(request)
-		case reply := <-link.replies:
-			now := c.pool.lockHost()
-			err = c.pool.host.HandleMessage(now, dial.Member, reply, reply.SizeVT())
-			c.pool.unlockHost(now)
-		case <-link.ctx.Done():
-			err = io.EOF
-		}
+func (c *memoryCluster) dialGateway(_ context.Context, address string, _ time.Duration) (net.Conn, error) {
+	gateway := &channeltest.Gateway{Reachable: 1<<len(c.links) - 1}
+	gateway.GetCertificate = func(member int) *tls.Certificate {
+		return transport.NewCertificate(c.Replicas[member].ChannelKey.PrivateKey, c.Replicas[member].ChannelKey.Chain)
 	}
-	return err
+	gateway.ServeChannel = func(member int, conn *channeltest.Conn) {
+		c.links[member].Store(conn)
+		channeltest.ServeScriptedReplica(c.Replicas[member], conn)
+	}
+	owner := slices.IndexFunc(c.Genesis.Epoch.Members, func(member *wire.Member) bool { return member.ClientAddress == address })
+	config := transport.NewServerConfig(transport.GatewayProtocol, func() *tls.Certificate { return gateway.GetCertificate(owner) })
+	dialed, accepted := net.Pipe()
+	go func() {
+		if conn, err := transport.Accept(c.pool.lifetime, accepted, config, transport.NewHandshakeLimiter(1), transport.Options{}); err == nil {
+			gateway.ServeHost(c.pool.lifetime, conn)
+		}
+	}()
+	return dialed, nil
 }
 
 func (c *memoryCluster) sendHint(member int, subscription uint32, sequence uint64) {
-	c.links[member].Load().replies <- &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: &wire.Hints{Subscriptions: []uint32{subscription}, Sequences: []uint64{sequence}}}}
+	_ = c.links[member].Load().Send(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: &wire.Hints{Subscriptions: []uint32{subscription}, Sequences: []uint64{sequence}}}}) // A closed channel loses its hints.
 }
 
 func TestR6RandomFalseHintsDelayNoChangeBeyondBound(t *testing.T) {
 	for name, test := range map[string]struct {
 		// replaceLiar takes a member that has stopped lying. If it is nil, the liars stay the same.
-		replaceLiar func(*memoryLink)
+		replaceLiar func(*channeltest.Conn)
 		maxDelay    time.Duration
 	}{
 		"the same liars":              {maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval},
-		"former liars disconnect":     {replaceLiar: (*memoryLink).Close, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval},
-		"former liars stay connected": {replaceLiar: func(*memoryLink) {}, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval + watchReadTimeout},
+		"former liars disconnect":     {replaceLiar: (*channeltest.Conn).Close, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval},
+		"former liars stay connected": {replaceLiar: func(*channeltest.Conn) {}, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval + watchReadTimeout},
 	} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
@@ -128,7 +98,7 @@ func TestR6RandomFalseHintsDelayNoChangeBeyondBound(t *testing.T) {
 	}
 }
 
-func checkRandomHints(t *testing.T, random *rand.Rand, replaceLiar func(*memoryLink), maxDelay time.Duration) {
+func checkRandomHints(t *testing.T, random *rand.Rand, replaceLiar func(*channeltest.Conn), maxDelay time.Duration) {
 	const stepCount, stepInterval = 300, 200 * time.Millisecond
 	c, keys := startMemoryCluster(t), []string{"org1/default/first", "org1/default/second"}
 	session := c.pool.NewSession(c.Companies[0].Operator.Credential)

@@ -46,7 +46,7 @@ func (s *Session) runRead(ctx context.Context, read *clientcore.Read, isBackgrou
 	return s.pool.decodeRead(read)
 }
 
-// runReads takes at least one read. The host starts all of them or none. A read in the background, for running
+// runReads takes at least one read. A read in the background, for running
 // watches, is never refused, and ends after a watchReadTimeout at whose end it is not in transit.
 func (s *Session) runReads(ctx context.Context, isBackground bool, reads ...*clientcore.Read) error {
 	pool, owner := s.pool, acquireWaiter(ctx)
@@ -57,15 +57,15 @@ func (s *Session) runReads(ctx context.Context, isBackground bool, reads ...*cli
 		owner.ctx, stopTimer = context.WithTimeout(ctx, watchReadTimeout)
 		defer func() { stopTimer() }()
 	}
+	deadline, _ := ctx.Deadline()
 	now := pool.lockHost()
-	err := s.CheckOpen()
-	for index := 0; index < len(reads) && err == nil; index++ {
-		reads[index].Owner = owner
-		err = pool.host.StartRead(now, s.core, reads[index], isBackground || index > 0)
-	}
-	if err != nil {
+	if err := s.CheckOpen(); err != nil {
 		pool.mutex.Unlock()
 		return err
+	}
+	for _, read := range reads {
+		read.Owner, read.CallerDeadline = owner, deadline
+		pool.host.StartRead(now, s.core, read, isBackground)
 	}
 	return pool.unlockAndWait(now, owner, func() error {
 		if isBackground && ctx.Err() == nil && pool.host.IsReadInTransit(time.Now(), reads[0]) {

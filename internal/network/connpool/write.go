@@ -37,13 +37,6 @@ type WriteOutcome struct {
 	Result *wire.Result
 }
 
-// CheckWriteLoad returns clientcore.ErrOverloaded if the session must not begin a write of data.
-func (s *Session) CheckWriteLoad() error {
-	now := s.pool.lockHost()
-	defer s.pool.mutex.Unlock()
-	return s.pool.host.CheckWriteLoad(now, s.core)
-}
-
 // Write returns the recorded outcome of a request, which may be a rejection. After ErrOutcomeUnknown the
 // request may have executed, or may until its deadline (W5). Any other error means that it was not sent.
 func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, error) {
@@ -54,8 +47,9 @@ func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, err
 		Transaction: payload.Transaction, MembershipCommand: payload.MembershipCommand, IsCommand: !payload.IsData,
 		Lifetime: maxWriteLifetime - deadlineMargin, OutcomeTimeout: deadlineMargin, RewindSequence: rewindSequence,
 	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && payload.SettleTimeout <= 0 {
-		write.Deadline = deadline.Add(deadlineMargin)
+	write.CallerDeadline, _ = ctx.Deadline()
+	if !write.CallerDeadline.IsZero() && payload.SettleTimeout <= 0 {
+		write.Deadline = write.CallerDeadline.Add(deadlineMargin)
 	}
 	if write.Owner = owner; payload.SettleTimeout > 0 {
 		write.Lifetime = min(write.Lifetime-deadlineMargin, payload.SettleTimeout) + deadlineMargin

@@ -20,6 +20,7 @@ const maxStartDelay = 500 * time.Millisecond
 // GatewayConfig describes a Gateway. Its functions must be safe for concurrent use.
 type GatewayConfig struct {
 	ClusterID  wire.Digest
+	OwnMember  int
 	GetMembers func() *membership.MemberList
 	// GetCredential returns a certificate of a gateway or of a replica's channel key.
 	GetCredential func() membership.Credential
@@ -48,7 +49,7 @@ func NewGateway(config GatewayConfig) *Gateway {
 	if config.WrapSink == nil {
 		config.WrapSink = func(sink gateway.Sink) gateway.Sink { return sink }
 	}
-	return &Gateway{config: config, isStarted: make(chan struct{}), core: gateway.NewSwitch(func() int { return config.GetMembers().GetFaultCount() })}
+	return &Gateway{config: config, isStarted: make(chan struct{}), core: gateway.NewSwitch(config.OwnMember, func() int { return config.GetMembers().GetFaultCount() })}
 }
 
 // GetStatistics returns the current figures.

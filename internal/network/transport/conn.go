@@ -61,7 +61,6 @@ type Conn struct {
 	options       Options
 	reader        frameReader
 	idleDeadline  time.Time
-	readGroup     *sync.Mutex
 
 	mutex sync.Mutex
 	queue sendQueue

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -49,6 +50,13 @@ type Sink interface {
 	QueuePacket(packet Packet)
 	Flush()
 	Close()
+}
+
+// QueueHandshake queues bytes of the TLS handshake of the route at address.
+func QueueHandshake(sink Sink, address uint64, sent []byte) {
+	for chunk := range slices.Chunk(sent, MaxFragmentBytes) {
+		sink.QueuePacket(Packet{Kind: HandshakePacket, Address: address, Body: chunk})
+	}
 }
 
 // BuildHostAddress returns the address of a host's route to member. Each route has a new serial.

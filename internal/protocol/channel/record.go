@@ -74,11 +74,17 @@ type recordKey struct {
 	nonces [2][12]byte
 }
 
+// DeriveChannelID returns the channel's public ID.
+func (e Exporter) DeriveChannelID() uint64 {
+	id := wire.ComputeDigest(channelIDDomain, e)
+	return binary.BigEndian.Uint64(id[:])
+}
+
 func (e Exporter) deriveRecordKey() recordKey {
-	id, secret := wire.ComputeDigest(channelIDDomain, e), wire.ComputeDigest(recordKeyDomain, e)
+	secret := wire.ComputeDigest(recordKeyDomain, e)
 	block, _ := aes.NewCipher(secret[:]) // The key size is valid.
 	aead, _ := cipher.NewGCM(block)      // So is the block size.
-	return recordKey{channelID: binary.BigEndian.Uint64(id[:]), aead: aead}
+	return recordKey{channelID: e.DeriveChannelID(), aead: aead}
 }
 
 func (k *recordKey) buildNonce(sender End, number uint64) []byte {

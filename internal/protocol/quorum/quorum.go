@@ -1,5 +1,5 @@
 // Package quorum holds the rules by which a client accepts an answer: ReadTally for R3, Write for W3 to W5 and
-// HintTally for R6. ReadRound and Selector, which clients and relays share, choose whom to ask. It has no
+// HintTally for R6. ReadRound and Selector choose whom to ask. It has no
 // I/O and no clock. The caller owns the connections and timers, passes in only replies that it received
 // directly (K6), and serializes its calls.
 //

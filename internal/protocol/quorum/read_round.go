@@ -30,7 +30,7 @@ type roundMember struct {
 }
 
 // ReadRound decides whom to ask, and as of which sequence number, until each read of a frame is settled
-// (R5). A relay runs it, and so does a client that reads directly. It affects progress, never safety.
+// (R5). It affects progress, never safety.
 type ReadRound struct {
 	ReadTally
 	members []roundMember

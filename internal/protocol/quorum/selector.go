@@ -29,7 +29,7 @@ type memberHealth struct {
 	pendingCount int
 }
 
-// Selector detects slow and silent members per connection, for a client and for a relay. Its timeout
+// Selector detects slow and silent members per connection. Its timeout
 // derives from the median member, which f members cannot move beyond the correct ones. It affects
 // latency, never safety.
 type Selector struct {
@@ -54,13 +54,12 @@ func (s *Selector) GetTimeout() time.Duration {
 // GetMedianLatency returns the recent latency of the median member.
 func (s *Selector) GetMedianLatency() time.Duration { return s.median }
 
-// RecordRequest notes a request that the member must answer or refuse, and returns how many it now has.
-func (s *Selector) RecordRequest(now time.Time, member int) (pendingCount int) {
+// RecordRequest notes a request that the member must answer or refuse.
+func (s *Selector) RecordRequest(now time.Time, member int) {
 	health := s.getHealth(member)
 	if health.pendingCount++; health.pendingCount == 1 {
 		health.progressTime = now
 	}
-	return health.pendingCount
 }
 
 // RecordResponse notes the answer to, or the refusal of, one request.

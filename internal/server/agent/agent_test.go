@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -237,6 +238,14 @@ func (f *fixture) testNoQuorum(t *testing.T) {
 	caller.Require(t, 503, "PUT", dataPath+"outage", smallWrite)
 	caller.Require(t, 503, "DELETE", dataPath+"outage", "")
 	caller.Require(t, 200, "GET", "sys/internal/ui/mounts/org1/default/outage", "")
+
+	// A gateway drops its link to a silent replica after 3 s, and a host without a quorum of channels sends nothing.
+	f.cluster.ResumeReplicas(4, 5, 6)
+	require.Eventually(t, func() bool {
+		status, err := f.session.GetStatus(t.Context())
+		return err == nil && !slices.ContainsFunc(status.Members, func(member client.MemberStatus) bool { return !member.IsReachable })
+	}, endtoend.OperationTimeout, 10*time.Millisecond)
+	f.cluster.PauseReplicas(4, 5, 6)
 
 	// A write that was sent outlasts its context, and then reports its real outcome.
 	credential, err := client.LoadCredential(f.cluster.Companies[0].OperatorPath)

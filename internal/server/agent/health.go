@@ -93,7 +93,7 @@ func (a *Agent) probeListeners(ctx context.Context) error {
 		dialers.Go(func() {
 			entry := members.Members[member]
 			conn, err := transport.Dial(ctx, cmp.Or(clientConfig.DialAddresses[entry.Name], entry.ClientAddress),
-				transport.NewClientConfig(transport.ClientProtocol, members, member), transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes})
+				transport.NewClientConfig(transport.GatewayProtocol, members, member), transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes})
 			if err != nil {
 				return
 			}

@@ -35,6 +35,7 @@ type fileSet struct {
 	settings  *config.Gateway
 	logger    *slog.Logger
 	clusterID wire.Digest
+	member    int
 	identity  atomic.Pointer[ownIdentity]
 	// membersMutex orders the writers of members, so that its version never falls.
 	membersMutex sync.Mutex
@@ -46,10 +47,11 @@ func loadFileSet(settings *config.Gateway, logger *slog.Logger) (*fileSet, error
 	if err != nil {
 		return nil, config.NewFieldError("trust_file", err)
 	}
-	if _, err := config.FindCompany(trust.Members, settings.Company, settings.DialAddresses); err != nil {
+	member, err := config.FindCompany(trust.Members, settings.Company, settings.DialAddresses)
+	if err != nil {
 		return nil, err
 	}
-	files := &fileSet{settings: settings, logger: logger, clusterID: trust.ClusterID}
+	files := &fileSet{settings: settings, logger: logger, clusterID: trust.ClusterID, member: member}
 	files.members.Store(trust.Members)
 	return files, files.loadCredential()
 }

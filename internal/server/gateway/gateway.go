@@ -55,7 +55,7 @@ func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger,
 	s := &server{
 		files: files, logger: logger,
 		network: gatewaynet.NewGateway(gatewaynet.GatewayConfig{
-			ClusterID: files.clusterID, GetMembers: files.members.Load, GetCredential: files.getCredential,
+			ClusterID: files.clusterID, OwnMember: files.member, GetMembers: files.members.Load, GetCredential: files.getCredential,
 			OnMembersChange: files.saveMembers, Addresses: settings.DialAddresses, Logger: logger, WrapSink: wrapSink,
 		}),
 		tlsConfig:      transport.NewServerConfig(transport.GatewayProtocol, files.getCertificate),

@@ -69,7 +69,7 @@ func (c *clientConn) handleAuditFetch(requestID uint64, request *wire.AuditFetch
 	}
 	company, request := server.node.GetServingState().Members.Members[reader.Member].Name, request.CloneVT()
 	go func() {
-		page, err := server.audit.Fetch(c.ctx, company, request)
+		page, err := server.audit.Fetch(c.server.ctx, company, request)
 		fetchCount.Add(-1)
 		if errors.Is(err, auditlog.ErrUnavailable) {
 			err = fmt.Errorf("%w: %w", frontend.ErrUnavailable, err)

@@ -1,44 +1,29 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/core/watching"
-	"github.com/rivenmoor/heptad/internal/crypto/pki"
-	"github.com/rivenmoor/heptad/internal/network/acceptor"
-	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// clientConn is the process's side of one client connection. It implements frontend.Client.
+// clientConn is the process's side of one host's channel. It implements frontend.Client.
 type clientConn struct {
 	*frontend.Connection
-	ctx             context.Context // Ends with the connection.
-	replica         *replica
-	conn            *transport.Conn
-	accepted        *acceptor.Conn
-	mayResume       wakeup
-	isAuthenticated bool
+	replica *replica
+	server  *linkServer
+	channel *terminator.Channel
 
 	subscriber *watching.Subscriber // Nil until the first subscription.
 }
 
-func (c *clientConn) Resume() { c.mayResume.signal() }
+func (c *clientConn) Resume() { c.server.resumed.push(c.channel) }
 
-func (c *clientConn) EndAuthentication(identity *membership.Identity) {
-	c.isAuthenticated = true
-	groups := &c.replica.driver.operatorReadGroups
-	if identity.Role == pki.RoleWorkload {
-		groups = &c.replica.driver.workloadReadGroups
-	}
-	c.conn.SetReadGroup(&groups[identity.Member])
-	c.conn.SetMaxFrameBytes(wire.MaxClientMessageBytes)
-	c.accepted.EndAuthentication()
-}
+func (c *clientConn) EndAuthentication(*membership.Identity) { c.channel.RecordSession() }
 
 func (c *clientConn) HandleSessionClosed(session uint32) {
 	if c.subscriber != nil {
@@ -49,7 +34,7 @@ func (c *clientConn) HandleSessionClosed(session uint32) {
 func (c *clientConn) HandleRequest(message *wire.ClientMessage, effects *frontend.Effects) error {
 	switch body := message.Body.(type) {
 	case *wire.ClientMessage_Status:
-		report, err := c.replica.buildStatusReport(c.ctx)
+		report, err := c.replica.buildStatusReport(c.server.ctx)
 		if err == nil {
 			c.QueueMessage(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_StatusReport{StatusReport: report}}, effects)
 		}

@@ -56,7 +56,7 @@ func TestBindingAndEpochPrecedeAnswersAndFollowRotation(t *testing.T) {
 	require.Equal(t, company.StandbyKey.Identity.PublicKey, client.requireBinding().Signing.PublicKey)
 	require.Equal(t, next.Encoded, client.receiveMessage().GetEpoch())
 	client.requireAnswer(4)
-	require.EqualValues(t, 1, f.monitor.handshakeCount.Load())
+	require.EqualValues(t, 3, f.monitor.handshakeCount.Load(), "one each for the host's connection, the gateway's link and the channel")
 }
 
 func TestAnnouncedKeyNeedsNoBindingAtRotation(t *testing.T) {
@@ -214,13 +214,20 @@ func TestRefusedWriteCanBeSentAgain(t *testing.T) {
 	waitForEvents[node.RequestReceived](t, f.script, 2)
 }
 
-func requireClosedByReplica(t *testing.T, conn *transport.Conn) {
+type frameSource interface {
+	ReadFrame() ([]byte, error)
+	Close()
+}
+
+func requireClosedByReplica(t *testing.T, conn frameSource) {
 	t.Helper()
+	timeout := time.AfterFunc(testTimeout, conn.Close)
 	var err error
 	for err == nil {
 		_, err = conn.ReadFrame()
 	}
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	require.True(t, timeout.Stop(), "the replica has not closed the connection")
 }
 
 func TestBadInputHarmsNoOtherClient(t *testing.T) {
@@ -240,7 +247,7 @@ func TestBadInputHarmsNoOtherClient(t *testing.T) {
 	requireClosedByReplica(t, sender.conn)
 
 	stranger := f.dialClient()
-	_ = stranger.conn.Send(transport.Encoded(make([]byte, maxUnauthenticatedFrameBytes+1)))
+	_ = stranger.conn.Send(transport.Encoded(make([]byte, 64<<10+1)))
 	requireClosedByReplica(t, stranger.conn)
 
 	stranger = f.dialClient()
@@ -289,18 +296,15 @@ func TestSlowReaderDelaysNobodyElseAndLosesNothing(t *testing.T) {
 	require.Len(t, requestIDs, readCount+1)
 }
 
-func TestConnectionLimitsLeaveSpaceForOtherCompanies(t *testing.T) {
+func TestSilentConnectionsLeaveSpaceForHosts(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, 24) // 3 unauthenticated connections, 4 shared, and 1 for each company.
-	for range 3 {
+	const fileLimit = 24
+	f := startFixture(t, fileLimit)
+	for range computeConnectionLimit(fileLimit) {
 		silent, err := net.Dial("tcp", f.clientAddress)
 		require.NoError(t, err)
 		defer silent.Close()
 	}
-	for range 3 { // One identity gets three quarters of the shared number.
-		f.dialWithSession(1).requirePong()
-	}
-	f.dialWithSession(1).requireRefusal(0, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
 	f.dialWithSession(2).requirePong()
 }
 

@@ -8,7 +8,6 @@ import (
 
 func TestConnectionsLeaveDescriptorsForTheDisk(t *testing.T) {
 	for _, fileLimit := range []int{256, 512, 1024, 4096, 131072} {
-		authenticated, unauthenticated := computeConnectionLimits(fileLimit)
-		require.GreaterOrEqual(t, fileLimit-authenticated-unauthenticated-computeUnboundPeerLimit(fileLimit), 96, "file_limit=%d", fileLimit)
+		require.GreaterOrEqual(t, fileLimit-computeConnectionLimit(fileLimit)-computeUnboundPeerLimit(fileLimit), 96, "file_limit=%d", fileLimit)
 	}
 }

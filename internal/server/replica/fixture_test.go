@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/testing/channeltest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -155,7 +156,7 @@ func startFixture(t testing.TB, fileLimit int) *fixture {
 	resumptionKey, keyErr := channel.DeriveResumptionKey(f.genesis.ClusterID, f.cluster.Companies[0].GenerateKey())
 	require.NoError(t, keyErr)
 	f.resumptionKey, f.fileLimit = resumptionKey, fileLimit
-	require.NoError(t, f.openFrontend())
+	f.openFrontend()
 	clientListener := listenOnLoopback(t)
 	f.clientAddress = clientListener.Addr().String()
 
@@ -214,12 +215,16 @@ func (f *fixture) dialReplica(protocol transport.Protocol, address string, optio
 
 type testClient struct {
 	*fixture
-	conn        *transport.Conn
+	conn        *channeltest.Conn
 	frameNumber uint64
 }
 
+// dialClient opens a channel through the replica's embedded gateway.
 func (f *fixture) dialClient() *testClient {
-	return &testClient{fixture: f, conn: f.dialReplica(transport.ClientProtocol, f.clientAddress, transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes})}
+	conn, err := channeltest.Dial(context.Background(), f.clientAddress, f.genesis.Epoch.MemberList, 0)
+	require.NoError(f.t, err)
+	f.t.Cleanup(conn.Close)
+	return &testClient{fixture: f, conn: conn}
 }
 
 // dialWithSession opens session 1 for the operator of member, and waits for no reply.
@@ -275,6 +280,7 @@ func (c *testClient) requirePong() {
 // receiveMessage skips the resumption tokens that acknowledge sessions.
 func (c *testClient) receiveMessage() *wire.ReplicaMessage {
 	c.t.Helper()
+	defer time.AfterFunc(testTimeout, c.conn.Close).Stop()
 	for {
 		frame, err := c.conn.ReadFrame()
 		require.NoError(c.t, err)
@@ -312,6 +318,9 @@ func (c *testClient) requireAnswer(requestID uint64) []byte {
 func (c *testClient) requireRefusal(requestID uint64, reason wire.RefusalReason) {
 	c.t.Helper()
 	message := c.receiveMessage()
+	if message.GetBinding() != nil && reason.NeedsBinding() {
+		message = c.receiveMessage()
+	}
 	require.Equal(c.t, reason, message.GetRefusal().GetReason(), message)
 	require.Equal(c.t, requestID, message.RequestId)
 }

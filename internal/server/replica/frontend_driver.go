@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// maxChannelCount bounds the channels that have a session.
+	maxChannelCount = 256 << 10
 	// maxOutcomeBatches bounds the outcomes that wait for the reply goroutine.
 	maxOutcomeBatches = 4096
 
@@ -39,23 +41,18 @@ type frontendDriver struct {
 }
 
 // openFrontend requires the node.
-func (r *replica) openFrontend() error {
+func (r *replica) openFrontend() {
 	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0)-1)) // Consensus always finds a free processor.
-	pool, err := newWorkerPool(workerCount)
-	if err != nil {
-		return err
-	}
+	pool := newWorkerPool(workerCount)
 	r.driver = &frontendDriver{replica: r, workerPool: pool, outcomes: make(chan writeOutcomes, maxOutcomeBatches)}
-	connectionLimit, _ := computeConnectionLimits(r.fileLimit)
 	r.watches = watching.NewTracker(r.node, r.hasPendingHints.signal)
 	r.frontend = frontend.NewServer(frontend.Config{
 		RequestVerifier: r.verifier,
 
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: r.driver, ResumptionKey: r.resumptionKey,
-		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: connectionLimit,
+		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: maxChannelCount,
 	}, time.Now())
 	pool.server = r.frontend
-	return nil
 }
 
 func (d *frontendDriver) GetCredentials() *frontend.Credentials {
@@ -95,12 +92,6 @@ func (d *frontendDriver) run(ctx context.Context) {
 	defer workers.Wait()
 	for range cap(d.starts) {
 		workers.Go(func() { d.runWorker(ctx) })
-	}
-	workers.Go(func() { d.runFallbackPolls(ctx) })
-	workers.Go(func() { d.poller.BypassStalledPolls(ctx, frontend.TickInterval) })
-	if d.relayPoller != &d.messagePoller {
-		workers.Go(func() { d.relayPoller.pollUntilDone(ctx) })
-		workers.Go(func() { d.relayPoller.poller.BypassStalledPolls(ctx, frontend.TickInterval) })
 	}
 	workers.Go(func() { d.sendOutcomes(ctx) })
 	ticker := time.NewTicker(frontend.TickInterval)

@@ -21,8 +21,14 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxLinksPerCompany bounds a company's gateways, its replica's embedded one included.
-const maxLinksPerCompany = 32
+const (
+	// maxLinksPerCompany bounds a company's gateways, its replica's embedded one included.
+	maxLinksPerCompany = 32
+	// A link's reader runs jobs itself for maxInlineDuration. A longer backlog must wait in the scheduler, which is fair.
+	maxInlineDuration = 200 * time.Microsecond
+	// A batch that is read within maxPipelineGap of the previous one's return was already buffered.
+	maxPipelineGap = 20 * time.Microsecond
+)
 
 // linkServer serves the links of gateways, and the channels on them (G2, G3). It implements terminator.Driver.
 type linkServer struct {
@@ -146,18 +152,14 @@ func (s *linkServer) receivePackets(conn *gatewaynet.PacketConn, company int) {
 	// The reader has had a backlog from busyTime to returnTime.
 	var busyTime, returnTime time.Time
 	_ = conn.ReceiveBatches(func(batch []channel.Packet) error { // The gateway reports the cause of the end.
-		inlineDuration := maxInlineDuration
-		if effects.Now = time.Now(); s.driver.isSaturated(effects.Now) {
-			inlineDuration = saturatedInlineDuration
-		}
-		if effects.Now.Sub(returnTime) > maxPipelineGap {
+		if effects.Now = time.Now(); effects.Now.Sub(returnTime) > maxPipelineGap {
 			busyTime = effects.Now
 		}
 		for index, packet := range batch {
 			if index > 0 {
 				effects.Now = time.Now()
 			}
-			effects.IsBusy = effects.Now.Sub(busyTime) > inlineDuration
+			effects.IsBusy = effects.Now.Sub(busyTime) > maxInlineDuration
 			link.HandlePacket(packet, effects)
 		}
 		effects.Flush(nil)
@@ -190,18 +192,7 @@ func (s *linkServer) StartHandshake(route *terminator.Route) channel.Pipe {
 }
 
 func (s *linkServer) AcceptChannel(accepted *terminator.Channel, exporter channel.Exporter) terminator.Connection {
-	client := &channelClient{clientConn: clientConn{ctx: s.ctx, replica: s.replica}, server: s, channel: accepted}
-	client.Connection = s.frontend.AcceptChannel(accepted, exporter, client)
+	client := &clientConn{replica: s.replica, server: s, channel: accepted}
+	client.Connection = s.frontend.Accept(accepted, exporter, client)
 	return client.Connection
 }
-
-// channelClient is the frontend.Client of a channel.
-type channelClient struct {
-	clientConn
-	server  *linkServer
-	channel *terminator.Channel
-}
-
-func (c *channelClient) Resume() { c.server.resumed.push(c.channel) }
-
-func (c *channelClient) EndAuthentication(*membership.Identity) { c.channel.RecordSession() }

@@ -48,7 +48,6 @@ func (r *replica) followMembers() {
 	}
 	r.members.Store(members)
 	r.links.hasNewMembers.signal()
-	r.relayLinks.hasNewMembers.signal()
 	r.monitor.logLimited(slog.LevelInfo, "member list changed", "version", members.Version, "voter_count", members.GetVoterCount())
 	if members.IsRemoved(r.self) {
 		r.monitor.logWarning("this company was removed; stop the replica once the remaining members and the clients have the new member list")

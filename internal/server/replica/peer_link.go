@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/retry"
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/network/stripe"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -35,25 +34,13 @@ const (
 	maxPeerBulkBytes   = 32 << 20
 )
 
-// messageSender is a stripe.Link, or the transport.Conn of a relay link.
-type messageSender interface {
-	Queue(messages ...transport.Message) error
-	Send(messages ...transport.Message) error
-	SendBulk(encoded []byte) error
-	Flush()
-	GetExporterValue() []byte
-	Close()
-}
-
-type peerConn struct{ messageSender }
-
 // peerLink is the connection on which this replica sends to one member.
 type peerLink struct {
 	member int
 	// isReachable ends the redial delay when the member has connected to this replica.
 	isReachable wakeup
-	conn        atomic.Pointer[peerConn] // Nil while disconnected.
-	mutex       sync.Mutex               // Orders the bindings of one connection.
+	conn        atomic.Pointer[stripe.Link] // Nil while disconnected.
+	mutex       sync.Mutex                  // Orders the bindings of one connection.
 	held        heldRequests
 }
 
@@ -66,8 +53,6 @@ type peerLinks struct {
 	dialAddresses map[string]string
 	hasNewMembers wakeup
 	links         []*peerLink // For every possible member index; nil for this replica.
-	// serveRelayLink is set for the links of the relay (R8), and reads one until it ends.
-	serveRelayLink func(conn *transport.Conn, member int) error
 }
 
 func newPeerLinks(genesis *membership.Genesis, members *memberTracker, self int, dialAddresses map[string]string, credentials *atomic.Pointer[channelCredentials], monitor *monitor) *peerLinks {
@@ -147,12 +132,8 @@ func (p *peerLinks) maintainLink(ctx context.Context, link *peerLink) {
 }
 
 func (p *peerLinks) buildOptions() transport.Options {
-	maxFrameBytes := 0 // The receiver sends no message.
-	if p.serveRelayLink != nil {
-		maxFrameBytes = frontend.MaxRelayResponseBytes
-	}
 	return transport.Options{
-		MaxFrameBytes:     maxFrameBytes,
+		MaxFrameBytes:     0, // The receiver sends no message.
 		MaxQueuedBytes:    maxPeerQueuedBytes,
 		MaxBulkBytes:      maxPeerBulkBytes,
 		IdleTimeout:       peerIdleTimeout,
@@ -180,11 +161,6 @@ func (p *peerLinks) dialMember(ctx context.Context, member int, options transpor
 // serveLink returns why the link ended.
 func (p *peerLinks) serveLink(ctx context.Context, link *peerLink, base *transport.Conn) error {
 	defer link.conn.Store(nil)
-	if p.serveRelayLink != nil {
-		defer context.AfterFunc(ctx, base.Close)()
-		p.publishConnection(link, base)
-		return p.serveRelayLink(base, link.member)
-	}
 	conn := stripe.UpgradeDialed(base, func(ctx context.Context, options transport.Options) (*transport.Conn, error) {
 		return p.dialMember(ctx, link.member, options)
 	})
@@ -195,10 +171,10 @@ func (p *peerLinks) serveLink(ctx context.Context, link *peerLink, base *transpo
 }
 
 // publishConnection makes the binding the first message of conn.
-func (p *peerLinks) publishConnection(link *peerLink, conn messageSender) {
+func (p *peerLinks) publishConnection(link *peerLink, conn *stripe.Link) {
 	link.mutex.Lock()
 	p.sendBinding(conn)
-	link.conn.Store(&peerConn{conn})
+	link.conn.Store(conn)
 	link.mutex.Unlock()
 	link.sendHeldRequests()
 }
@@ -217,20 +193,17 @@ func (p *peerLinks) rebindAll() {
 	}
 }
 
-func (p *peerLinks) sendBinding(conn messageSender) {
+func (p *peerLinks) sendBinding(conn *stripe.Link) {
 	credentials := p.credentials.Load()
 	binding := membership.SignBinding(p.genesis.ClusterID, conn.GetExporterValue(), credentials.Channel, credentials.PeerSigning)
 	message := &wire.PeerMessage{Body: &wire.PeerMessage_Binding{Binding: binding}}
-	if p.serveRelayLink != nil {
-		message.Body = &wire.PeerMessage_RelayBinding{RelayBinding: binding}
-	}
 	if conn.Send(message) != nil {
 		conn.Close() // Nothing resends a binding.
 	}
 }
 
 // getConnection returns nil for a member that is not connected, or an index that names no peer.
-func (p *peerLinks) getConnection(member int) *peerConn {
+func (p *peerLinks) getConnection(member int) *stripe.Link {
 	if member >= len(p.links) || p.links[member] == nil {
 		return nil
 	}
@@ -240,9 +213,7 @@ func (p *peerLinks) getConnection(member int) *peerConn {
 // getStatistics returns the totals of the current link to member, or zero if there is none.
 func (p *peerLinks) getStatistics(member int) stripe.Statistics {
 	if conn := p.getConnection(member); conn != nil {
-		if link, isLink := conn.messageSender.(*stripe.Link); isLink {
-			return link.GetStatistics()
-		}
+		return conn.GetStatistics()
 	}
 	return stripe.Statistics{}
 }
@@ -260,7 +231,7 @@ func (p *peerLinks) holdRequest(member int, message *wire.PeerMessage) {
 func (p *peerLinks) sendMessages(envelopes []node.Envelope) {
 	var previous *wire.PeerMessage
 	var encoded []byte
-	var connBuffer [16]*peerConn
+	var connBuffer [16]*stripe.Link
 	conns := connBuffer[:0]
 	for _, envelope := range envelopes {
 		conn := p.getConnection(envelope.Member)

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -78,17 +77,12 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptor.Con
 		}
 		return
 	}
-	binding, isRelay, err := s.verifyFirstMessage(conn, frame)
+	binding, err := s.verifyFirstMessage(conn, frame)
 	if err != nil {
 		s.monitor.recordRejection("K3", conn.GetRemoteAddress().String(), err)
 		return
 	}
 	accepted.EndAuthentication()
-	if isRelay {
-		defer context.AfterFunc(ctx, conn.Close)()
-		s.serveRelayChannel(conn, binding.Member)
-		return
-	}
 	conn.SetMaxFrameBytes(wire.MaxPeerMessageBytes)
 	link := s.registry.UpgradeAccepted(conn)
 	defer context.AfterFunc(ctx, link.Close)()
@@ -99,13 +93,12 @@ func (s *peerServer) serveConnection(ctx context.Context, accepted *acceptor.Con
 	s.receiveMessages(link, source, progress)
 }
 
-func (s *peerServer) verifyFirstMessage(conn *transport.Conn, frame []byte) (binding *membership.Binding, isRelay bool, err error) {
+func (s *peerServer) verifyFirstMessage(conn *transport.Conn, frame []byte) (*membership.Binding, error) {
 	message, err := wire.DecodePeerMessage(frame)
 	if err != nil {
-		return nil, false, fmt.Errorf("%w: %w", membership.ErrInvalidBinding, err)
+		return nil, fmt.Errorf("%w: %w", membership.ErrInvalidBinding, err)
 	}
-	binding, err = s.verifyBinding(conn.GetExporterValue(), cmp.Or(message.GetBinding(), message.GetRelayBinding()))
-	return binding, message.GetRelayBinding() != nil, err
+	return s.verifyBinding(conn.GetExporterValue(), message.GetBinding())
 }
 
 func (s *peerServer) verifyBinding(exporterValue []byte, message *wire.Binding) (*membership.Binding, error) {

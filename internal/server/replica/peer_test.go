@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -176,15 +175,4 @@ func TestInboxServesEverySourceInEachBatch(t *testing.T) {
 	inbox.replaceSource(&peerSource{member: 0}, node.PeerBound{IsNewConnection: true})
 	require.False(t, inbox.pushPeerEvent(flooder, node.MessageReceived{}, 0))
 	require.NotContains(t, inbox.takeBatch(nil), node.MessageReceived{})
-}
-
-func TestR8MalformedRelayRequestIsCountedAndSkipped(t *testing.T) {
-	f := startFixture(t, testFileLimit)
-	conn := f.dialReplica(transport.PeerProtocol, f.genesis.Epoch.Members[0].PeerAddress, transport.Options{MaxFrameBytes: frontend.MaxRelayResponseBytes})
-	binding := &wire.PeerMessage{Body: &wire.PeerMessage_RelayBinding{RelayBinding: f.buildBinding(conn, 1).GetBinding()}}
-	require.NoError(t, conn.Send(binding, transport.Encoded{0xff}, &wire.RelayRequest{Handle: 7}))
-	frame, err := conn.ReadFrame()
-	require.NoError(t, err)
-	require.Equal(t, wire.Encode(&wire.RelayResponse{Handle: 7}), frame)
-	require.EqualValues(t, 1, f.getCounter("rejected."+malformedRule))
 }

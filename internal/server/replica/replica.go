@@ -68,23 +68,21 @@ type replica struct {
 	// unacknowledgedSince is nil unless a report of the position is in progress.
 	unacknowledgedSince atomic.Pointer[time.Time]
 
-	credentials     atomic.Pointer[channelCredentials]
-	mustRenew       wakeup
-	links           *peerLinks
-	relayLinks      *peerLinks
-	frontend        *frontend.Server
-	driver          *frontendDriver
-	fileLimit       int
-	watches         *watching.Tracker
-	hasPendingHints wakeup
-	audit           *auditlog.Recorder
+	credentials          atomic.Pointer[channelCredentials]
+	mustRenew            wakeup
+	links                *peerLinks
+	frontend             *frontend.Server
+	driver               *frontendDriver
+	fileLimit            int
+	gatewayDialAddresses map[string]string
+	watches              *watching.Tracker
+	hasPendingHints      wakeup
+	audit                *auditlog.Recorder
 	// announcementMutex lets one announceBinding run at a time.
 	announcementMutex sync.Mutex
 	// backupReadCount counts the parts of a backup that are being read.
 	backupReadCount  atomic.Int32
 	auditFetchCounts [wire.MaxMemberCount]atomic.Int32
-	// relayChannels holds the connection on which each member relays reads to this replica.
-	relayChannels [wire.MaxMemberCount]atomic.Pointer[transport.Conn]
 }
 
 func newReplica(genesis *membership.Genesis, members *membership.MemberList, self int, dialAddresses map[string]string, logger *slog.Logger) *replica {
@@ -109,8 +107,6 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 	}
 	r.links = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
 	r.proofs = newProofStore(r)
-	r.relayLinks = newPeerLinks(genesis, tracker, self, dialAddresses, &r.credentials, r.monitor)
-	r.relayLinks.serveRelayLink = r.serveRelayLink
 	return r
 }
 
@@ -154,7 +150,11 @@ func runOneNode(ctx context.Context, settings *config.Replica, logger *slog.Logg
 	if err != nil {
 		return err
 	}
+	if _, err := config.FindCompany(members, settings.Company, settings.GatewayDialAddresses); err != nil {
+		return fmt.Errorf("gateway_dial_addresses: %w", err)
+	}
 	r := newReplica(genesis, members, self, settings.DialAddresses, logger)
+	r.gatewayDialAddresses = settings.GatewayDialAddresses
 	if err := r.loadEnrollment(settings.EnrollmentCredentialFile); err != nil {
 		return config.NewFieldError("enrollment_credential_file", err)
 	}
@@ -188,9 +188,7 @@ func runOneNode(ctx context.Context, settings *config.Replica, logger *slog.Logg
 		return nil
 	}
 	r.credentials.Store(credentials)
-	if err := r.openFrontend(); err != nil {
-		return err
-	}
+	r.openFrontend()
 	return r.listenAndServe(ctx, settings, disk)
 }
 
@@ -260,7 +258,6 @@ func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	workers.Go(func() { r.links.run(ctx) })
-	workers.Go(func() { r.relayLinks.run(ctx) })
 	workers.Go(func() { r.servePeers(ctx, peerListener) })
 	workers.Go(func() { r.serveClients(ctx, clientListener) })
 	workers.Go(func() { r.driver.run(ctx) })

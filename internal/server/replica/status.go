@@ -82,7 +82,7 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 // listCounters returns the monitor's and the front end's counters that are not zero, sorted by name.
 func (r *replica) listCounters() (counters []*wire.Counter) {
 	values, front := r.monitor.copyCounters(), &r.frontend.Counters
-	values["relay.answered_reads"], values["session.resumed"], values["rejected.R8"] = front.RelayedReadCount.Load(), front.ResumedSessionCount.Load(), front.InvalidTicketCount.Load()
+	values["session.resumed"] = front.ResumedSessionCount.Load()
 	channels := &r.monitor.channelCounters
 	values["channel.attachments"], values["rejected.G3"] = channels.AttachmentCount.Load(), channels.ForgedRecordCount.Load()
 	for _, name := range slices.Sorted(maps.Keys(values)) {

@@ -84,8 +84,6 @@ type adversary struct {
 	earlierLocks   []*wire.Certificate
 	// earlierReplies holds the first answer to each encoded query.
 	earlierReplies map[string]*wire.ReadAnswer
-	// earlierRelayRequests holds tickets, by member.
-	earlierRelayRequests [wire.MaxMemberCount][]*wire.RelayRequest
 	// earlierRequests holds client requests to order again.
 	earlierRequests []*operation.Request
 }

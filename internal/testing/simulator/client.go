@@ -34,15 +34,15 @@ type client struct {
 	sessions []*clientcore.Session // By key.
 	// side selects which twin of a member the client reaches.
 	side bool
-	// blockedMembers complete a handshake, and then no packet passes. With isRelayBlocked, nor does a relayed frame.
+	// blockedMembers complete a handshake, and then no packet passes.
 	blockedMembers quorum.MemberSet
-	isRelayBlocked bool
 
-	// router is nil, and the rest of this group unused, in a simulation without gateways.
 	router           *clientRouter
 	gatewaySockets   []*socket
 	uplink, downlink shaper
 	isPaused         bool
+	// hasOnlySeparateGateways makes the dials of embedded gateways fail.
+	hasOnlySeparateGateways bool
 
 	timerCount                       int
 	timerDueTime                     time.Duration // Zero if no timer is pending.
@@ -58,14 +58,12 @@ func (s *Simulation) newClient(name string, keys ...pkitest.Key) *client {
 	keySeed := s.random.drawSecret()
 	added := &client{name: name, keys: keys, host: clientcore.NewHost(clientcore.Config{
 		ClusterID: s.genesis.ClusterID, Members: s.genesis.Epoch.MemberList, Seed: s.random.drawSecret(),
-		HostKey: signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:])), HasDirectReads: s.options.HasDirectReads || s.options.Gateways.IsEnabled,
+		HostKey: signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:])),
 	})}
 	for _, key := range keys {
 		added.sessions = append(added.sessions, added.host.NewSession(key.Credential))
 	}
-	if s.options.Gateways.IsEnabled {
-		s.addRouter(added)
-	}
+	s.addRouter(added)
 	s.hosts = append(s.hosts, added)
 	return added
 }
@@ -89,29 +87,15 @@ func (s *Simulation) findMachine(host *client, member int) *machine {
 
 // flushClient carries out the effects of the preceding calls of sender.host.
 func (s *Simulation) flushClient(sender *client) {
-	var effects router.Effects
-	switch {
-	case sender.isPaused:
+	if sender.isPaused {
 		return
-	case sender.router != nil:
-		sender.router.TakeEffects(s.GetTime(), &effects)
-	default:
-		sender.host.TakeEffects(s.GetTime(), &effects.Effects)
 	}
+	var effects router.Effects
+	sender.router.TakeEffects(s.GetTime(), &effects)
 	for _, unflushed := range effects.UnflushedGateways {
 		unflushed.Flush()
 	}
 	s.checkMemberCounters(sender)
-	for _, unflushed := range effects.Unflushed {
-		unflushed.Flush()
-	}
-	for _, dial := range effects.Dials {
-		roundTrip := 2 * s.random.drawLatency(s.options.NetworkLatency)
-		if s.options.Sites.DelaysDials {
-			roundTrip += s.options.Sites.getHostRoundTrip(dial.Member)
-		}
-		s.scheduleAfter(2*roundTrip, func() { s.connectClient(sender, dial, roundTrip) })
-	}
 	if adopted := effects.AdoptedMembers; adopted != nil {
 		if s.tracef("%s adopts member list version=%d", sender.name, adopted.Version); !s.ledger.getLatestEpoch().Includes(adopted) {
 			s.failf(RuleRetiredKey, "%s adopted a member list of version=%d that the log does not hold", sender.name, adopted.Version)
@@ -147,42 +131,6 @@ func (s *Simulation) scheduleClientTimer(sender *client, delay time.Duration) {
 			s.flushClient(sender)
 		}
 	})
-}
-
-func (s *Simulation) connectClient(sender *client, dial clientcore.Dial, roundTrip time.Duration) {
-	defer s.flushClient(sender)
-	target, cause := s.findServer(sender, dial.Member), errSocketClosed
-	if target == nil {
-		sender.host.HandleDisconnected(s.GetTime(), dial.Member, errConnectionRefused)
-		return
-	}
-	dialed, exporter := target.acceptClient(sender)
-	closeOnError := func(err error) {
-		if err != nil {
-			cause = err
-			dialed.Close()
-		}
-	}
-	dialed.alterMessage = func(encoded []byte) [][]byte {
-		s.registerWrites(sender, encoded)
-		return [][]byte{encoded}
-	}
-	dialed.handleMessage = func(encoded []byte) {
-		message := &wire.ReplicaMessage{}
-		err := wire.DecodeBounded(encoded, message)
-		if s.traceReply(sender, target, message); err == nil {
-			err = sender.host.HandleMessage(s.GetTime(), dial.Member, message, len(encoded))
-		}
-		closeOnError(err)
-		s.flushClient(sender)
-	}
-	dialed.handleClose = func() {
-		s.tracef("%s is disconnected from %s: %v", sender.name, target.name, cause)
-		sender.host.HandleDisconnected(s.GetTime(), dial.Member, cause)
-		s.flushClient(sender)
-	}
-	s.tracef("%s connects to %s", sender.name, target.name)
-	closeOnError(sender.host.HandleConnected(s.GetTime(), dial.Member, clientcore.Connection{Sender: dialed, Exporter: exporter, Members: dial.Members, RoundTrip: roundTrip}))
 }
 
 // Write is a client's write over all its attempts.
@@ -314,7 +262,7 @@ func (s *Simulation) startRead(sender *client, query *wire.Query) *Read {
 // queueRead is startRead without flushClient, so that the next read can share the frame.
 func (s *Simulation) queueRead(sender *client, query *wire.Query) *Read {
 	read := s.newRead(sender, query)
-	_ = s.submitRead(read, true) // An exempt read is never refused.
+	s.submitRead(read, true)
 	return read
 }
 
@@ -325,10 +273,10 @@ func (s *Simulation) newRead(sender *client, query *wire.Query) *Read {
 	return read
 }
 
-// submitRead takes isExempt and returns an error as clientcore.Host.StartRead does.
-func (s *Simulation) submitRead(read *Read, isExempt bool) error {
+// submitRead takes isExempt as clientcore.Host.StartRead does.
+func (s *Simulation) submitRead(read *Read, isExempt bool) {
 	read.core = &clientcore.Read{Operation: clientcore.Operation{Owner: read}, Message: wire.Read{Query: read.query}}
-	return read.client.host.StartRead(s.GetTime(), drawElement(s.random, read.client.sessions...), read.core, isExempt)
+	read.client.host.StartRead(s.GetTime(), drawElement(s.random, read.client.sessions...), read.core, isExempt)
 }
 
 func (s *Simulation) finishRead(read *Read) {
@@ -339,7 +287,7 @@ func (s *Simulation) finishRead(read *Read) {
 		}
 		s.checkClientError(read.client, read.name, err)
 		s.scheduleAfter(readRetryInterval, func() {
-			_ = s.submitRead(read, true) // An exempt read is never refused.
+			s.submitRead(read, true)
 			s.flushClient(read.client)
 		})
 		return
@@ -373,12 +321,12 @@ func (s *Simulation) checkMemberCounters(sender *client) {
 	}
 }
 
-// countRejectedReplies returns the replies and relayed answers that hosts did not count.
+// countRejectedReplies returns the replies that hosts did not count.
 func (s *Simulation) countRejectedReplies() (rejectedCount uint64) {
 	for _, sender := range s.hosts {
 		counters := sender.host.GetStatistics()
 		rejectedCount += counters.MalformedReplyCount + counters.WrongEpochReplyCount + counters.InactiveKeyReplyCount +
-			counters.InvalidSignatureReplyCount + counters.ForgedRelayedAnswerCount
+			counters.InvalidSignatureReplyCount
 	}
 	return rejectedCount
 }

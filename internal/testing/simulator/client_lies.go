@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -15,16 +14,16 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// replyStrategy is what all liars do with replies to clients, and as relays, until the plan changes.
+// replyStrategy is what all liars do with replies to clients, until the plan changes.
 type replyStrategy int
 
 const (
 	withholdReplies replyStrategy = iota
-	// replayReplies repeats the first answer to the same query, and other members' answers to earlier frames.
+	// replayReplies repeats the first answer to the same query.
 	replayReplies
 	// copyLaggingReplica answers a read as the correct replica that lags most would.
 	copyLaggingReplica
-	// forgeReplies invents receipts and results, also in the names of the members for which a liar relays.
+	// forgeReplies invents receipts and results.
 	forgeReplies
 	varyReplies
 	replyStrategyCount
@@ -42,8 +41,6 @@ type connectionLies struct {
 	frames map[uint64]*wire.ReadFrame
 	// epoch is the last record that a lie has put on the connection.
 	epoch *membership.Epoch
-	// earlierAnswers holds other members' answers to earlier frames, with their MACs.
-	earlierAnswers []*wire.FrameAnswer
 }
 
 func (a *adversary) isLyingToClients(server *process) bool {
@@ -151,7 +148,7 @@ func (a *adversary) alterReplicaMessage(c *clientConnection, encoded []byte) [][
 	case a.replyStrategy == replayReplies && reply != nil:
 		reply.Signature = a.mutateBytes(reply.Signature)
 	case frame != nil && reply == nil:
-		a.alterReadReply(c, frame, message.GetReadReply())
+		a.alterAnswer(c, frame, message.GetReadReply().Answers[0])
 		if a.replyStrategy == stateFutureFloors && !frame.IncludesResults {
 			a.simulation.scheduleAfter(a.random.drawDuration(0, 500*time.Millisecond), func() {
 				c.queueLie(message)
@@ -161,52 +158,6 @@ func (a *adversary) alterReplicaMessage(c *clientConnection, encoded []byte) [][
 		}
 	}
 	return [][]byte{wire.Encode(message)}
-}
-
-// alterReadReply replaces the liar's own answers, and has those that it relays agree with them if it can.
-func (a *adversary) alterReadReply(c *clientConnection, frame *wire.ReadFrame, reply *wire.ReadReply) {
-	self, earlierAnswers := uint32(c.socket.owner.member), c.lies.earlierAnswers
-	var own *wire.FrameAnswer
-	for _, answer := range reply.Answers {
-		if answer.Member == self {
-			a.alterAnswer(c, frame, answer)
-			own = answer
-		} else {
-			c.lies.earlierAnswers = rememberElement(a.random, c.lies.earlierAnswers, answer.CloneVT())
-		}
-	}
-	if len(frame.Tickets) == 0 || own == nil {
-		return
-	}
-	switch a.replyStrategy {
-	case forgeReplies:
-		if a.random.drawBool(0.5) { // Only the results are false, and every statement is true.
-			a.forgeOnlyResults(reply, own)
-			return
-		}
-		for _, answer := range reply.Answers {
-			answer.Statements, answer.Selection = own.Statements, own.Selection
-		}
-	case replayReplies:
-		reply.Answers = []*wire.FrameAnswer{own}
-		for _, earlier := range earlierAnswers {
-			if bytes.Equal(earlier.Statements, own.Statements) && len(reply.Answers) < 2*len(a.statuses) {
-				reply.Answers = append(reply.Answers, earlier)
-			}
-		}
-	default:
-		a.random.Shuffle(len(reply.Answers), func(first, second int) {
-			reply.Answers[first], reply.Answers[second] = reply.Answers[second], reply.Answers[first]
-		})
-	}
-}
-
-// forgeOnlyResults attaches the results of own to one answer with another member's statements.
-func (a *adversary) forgeOnlyResults(reply *wire.ReadReply, own *wire.FrameAnswer) {
-	other := drawElement(a.random, reply.Answers...)
-	if own.Statements = other.Statements; a.random.drawBool(0.5) {
-		other.Results, own.Results = own.Results, nil
-	}
 }
 
 // alterAnswer replaces each statement of a liar's answer, and adds the results even if nobody asked for them.
@@ -261,60 +212,4 @@ func (a *adversary) buildReadAnswer(c *clientConnection, source *process, encode
 		a.earlierReplies[key] = answer
 	}
 	return answer
-}
-
-// alterRelayRequest returns what a liar's relay sends to a member instead of a request.
-func (a *adversary) alterRelayRequest(liar *process, member int, encoded []byte) [][]byte {
-	request := &wire.RelayRequest{}
-	if request.UnmarshalVTUnsafe(encoded) != nil || !a.isLyingToClients(liar) {
-		return [][]byte{encoded}
-	}
-	earlier := a.earlierRelayRequests[member]
-	a.earlierRelayRequests[member] = rememberElement(a.random, earlier, request)
-	altered := request.CloneVT()
-	switch a.replyStrategy {
-	case withholdReplies:
-		return nil
-	case copyLaggingReplica:
-		altered.Frame.MinSequence = 0
-	case varyReplies:
-		altered = varyMessage(a, request)
-	case replayReplies:
-		if len(earlier) > 0 { // The earlier ticket, and the same under the number of this frame.
-			altered = drawElement(a.random, earlier...).CloneVT()
-			altered.Frame.Number = drawElement(a.random, altered.Frame.Number, request.Frame.Number)
-			return [][]byte{wire.Encode(altered), encoded}
-		}
-	default:
-		// The next frame's number with other reads, or the present frame with other reads or a part of them.
-		altered.Frame.Number += drawElement[uint64](a.random, 0, 2)
-		if altered.Frame.Selection = drawElement(a.random, nil, []byte{0}, []byte{1}); len(earlier) > 0 {
-			altered.Frame.Reads = drawElement(a.random, earlier...).Frame.Reads
-		}
-	}
-	return [][]byte{wire.Encode(altered)}
-}
-
-// alterRelayResponse returns what a liar sends to a relay instead of a response. It usually repairs the MAC.
-func (a *adversary) alterRelayResponse(liar *process, requests map[uint64]*wire.RelayRequest, encoded []byte) [][]byte {
-	response := &wire.RelayResponse{}
-	_ = response.UnmarshalVTUnsafe(encoded) // The front end has just encoded it.
-	request := requests[response.Handle]
-	c := liar.clientConnections[request.GetConnectionId()]
-	if c == nil || response.Answer == nil || request.Frame == nil || !a.isLyingToClients(liar) {
-		return [][]byte{encoded}
-	}
-	switch a.replyStrategy {
-	case withholdReplies:
-		return nil
-	case varyReplies:
-		response = varyMessage(a, response)
-	default:
-		a.alterAnswer(c, request.Frame, response.Answer)
-	}
-	if response.Answer != nil && a.random.drawBool(0.9) {
-		mac := c.relayKey.ComputeAnswerMAC(request.Frame.Number, response.Answer)
-		response.Answer.Mac = mac[:]
-	}
-	return [][]byte{wire.Encode(response)}
 }

@@ -4,7 +4,7 @@ import "time"
 
 // CPUCosts is the time that a replica's front end takes on its one core. With the zero value it takes none.
 type CPUCosts struct {
-	// Message is per message received from a client or a relay. Read and Write are per read or write of a frame.
+	// Message is per message received from a client. Read and Write are per read or write of a frame.
 	Message, Read, Write time.Duration
 }
 

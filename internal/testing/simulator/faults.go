@@ -284,7 +284,7 @@ func (s *Simulation) injectEclipse(target *machine) func() {
 		}
 	}
 	victim := drawElement(s.random, s.clients...)
-	s.adversary.replyStrategy, victim.isRelayBlocked = copyLaggingReplica, s.random.drawBool(0.5)
+	s.adversary.replyStrategy = copyLaggingReplica
 	for member, owner := range s.companies {
 		if !isInside[member] && !owner.machine.isByzantine {
 			victim.blockedMembers.Add(member)

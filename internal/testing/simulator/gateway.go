@@ -12,7 +12,7 @@ import (
 // linkIdleTimeout is that of gatewaynet's links.
 const linkIdleTimeout = 3 * time.Second
 
-// gatewayMachine is one gateway, over all its runs. A separate one shares the site and the partitions of its company's replica.
+// gatewayMachine is one gateway, over all its runs. A separate one is on the hosts' site, and shares the partitions of its company's replica.
 type gatewayMachine struct {
 	name    string
 	replica *machine
@@ -48,20 +48,27 @@ type gatewayLink struct {
 // addGateways gives the first company, which owns the clients, its separate gateways, and every replica an embedded one.
 func (s *Simulation) addGateways() {
 	s.handshakeFlights = map[string]*handshakeFlight{}
-	for index := range s.options.Gateways.SeparateCount {
-		s.gateways = append(s.gateways, &gatewayMachine{name: fmt.Sprintf("g%d", index), replica: s.companies[0].machine})
-		s.startGateway(s.gateways[index], nil)
+	for range s.options.Gateways.SeparateCount {
+		s.addSeparateGateway()
 	}
 	for _, target := range s.machines {
 		target.gateway = &gatewayMachine{name: target.name + "/gateway", replica: target}
 	}
-	s.scheduleEvery(redialInterval, func() {
-		for _, current := range s.listGateways() {
-			if g := current.findProcess(); g != nil {
-				g.maintainLinks()
-			}
+	s.scheduleEvery(redialInterval, s.maintainGatewayLinks)
+}
+
+func (s *Simulation) maintainGatewayLinks() {
+	for _, current := range s.listGateways() {
+		if g := current.findProcess(); g != nil {
+			g.maintainLinks()
 		}
-	})
+	}
+}
+
+func (s *Simulation) addSeparateGateway() {
+	added := &gatewayMachine{name: fmt.Sprintf("g%d", len(s.gateways)), replica: s.companies[0].machine}
+	s.gateways = append(s.gateways, added)
+	s.startGateway(added, nil)
 }
 
 func (s *Simulation) listGateways() []*gatewayMachine {
@@ -74,7 +81,7 @@ func (s *Simulation) listGateways() []*gatewayMachine {
 
 func (s *Simulation) startGateway(target *gatewayMachine, owner *process) {
 	if target.findProcess() == nil {
-		core := gateway.NewSwitch(func() int { return s.ledger.getLatestEpoch().GetFaultCount() })
+		core := gateway.NewSwitch(target.replica.member, func() int { return s.ledger.getLatestEpoch().GetFaultCount() })
 		target.running = &gatewayProcess{gatewayMachine: target, simulation: s, owner: owner, core: core, links: make([]*gatewayLink, len(s.companies))}
 	}
 }
@@ -114,7 +121,7 @@ func (g *gatewayProcess) isFrozen() bool { return g.isPaused || (g.owner != nil 
 // adoptSocket takes the gateway's end of a connection.
 func (g *gatewayProcess) adoptSocket(end *socket) *packetSocket {
 	g.sockets = append(slices.DeleteFunc(slices.Clone(g.sockets), func(open *socket) bool { return open.handleClose == nil }), end)
-	end.neighbor, end.isBlocked = &process{machine: g.replica}, func() bool { return g.isPaused }
+	end.isBlocked = func() bool { return g.isPaused }
 	return &packetSocket{socket: end}
 }
 

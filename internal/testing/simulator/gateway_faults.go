@@ -6,9 +6,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
-// GatewayOptions routes the hosts' requests through gateways (G1). With the zero value, hosts connect to the replicas.
+// GatewayOptions describes the gateways (G1). With the zero value, hosts use the replicas' embedded ones, which are correct.
 type GatewayOptions struct {
-	IsEnabled bool
 	// SeparateCount is the number of gateways that the clients' company runs besides its replica's embedded one.
 	SeparateCount int
 	// FaultInterval, if not zero, is the mean time between the crashes and pauses of gateways in RunSeed.
@@ -24,7 +23,7 @@ func drawGatewayOptions(seed uint64) GatewayOptions {
 		return GatewayOptions{}
 	}
 	return GatewayOptions{
-		IsEnabled: true, SeparateCount: drawElement(r, 0, 1, 2, 2, 3),
+		SeparateCount: drawElement(r, 0, 1, 2, 2, 3),
 		FaultInterval: drawElement(r, 0, 300*time.Millisecond, time.Second), HasLies: r.drawBool(0.6),
 	}
 }

@@ -79,7 +79,7 @@ func (h *byzantineHost) sendMessage(member int, message *wire.ClientMessage) {
 		if target == nil {
 			return
 		}
-		dialed, exporter := target.acceptClient(s.clients[0])
+		dialed, exporter := target.acceptByzantineHost(s.clients[0])
 		conn, h.sockets[member] = dialed, dialed
 		conn.handleMessage = func(encoded []byte) {
 			if reply := (&wire.ReplicaMessage{}); !target.isByzantine && reply.UnmarshalVTUnsafe(encoded) == nil {

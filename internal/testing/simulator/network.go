@@ -71,7 +71,6 @@ func (s *Simulation) maintainConnections() {
 		for _, sender := range s.machines {
 			if receiver.process != nil && sender.member != receiver.member {
 				s.maintainConnection(sender, receiver.process)
-				s.maintainRelayLink(receiver.process, sender)
 			}
 		}
 	}

@@ -34,7 +34,6 @@ type Options struct {
 
 	// ClientCount is the number of hosts, and SessionCount that of the sessions on each.
 	ClientCount, SessionCount int
-	HasDirectReads            bool
 	Gateways                  GatewayOptions
 	CPUCosts                  CPUCosts
 	// CoreCount and IsSaturated are those of every node.Config.
@@ -80,6 +79,7 @@ func DefaultOptions(memberCount int) Options {
 		DiskLatency:              time.Millisecond,
 		LaneLatencies:            [node.LaneCount]time.Duration{200 * time.Microsecond, 5 * time.Millisecond, time.Millisecond},
 		ClientCount:              3,
+		Gateways:                 GatewayOptions{SeparateCount: 1}, // Otherwise a fault of the first primary would also take the hosts' gateway.
 		SessionCount:             2,
 		OperationInterval:        100 * time.Millisecond,
 	}
@@ -134,7 +134,8 @@ func DrawOptions(seed uint64) Options {
 	if !slices.Contains(options.Faults, "clock_skew") && r.drawBool(0.5) {
 		options.MaxClockSkew = 30 * time.Second
 	}
-	if options.HasDirectReads = r.drawBool(0.1); r.drawBool(0.3) {
+	r.drawBool(0.1) // The seeds of the regression tests depend on the number of draws.
+	if r.drawBool(0.3) {
 		options.CPUCosts = CPUCosts{Message: 20 * time.Microsecond, Read: drawElement(r, 5*time.Microsecond, millisecond/2), Write: 50 * time.Microsecond}
 	}
 	options.HasByzantineHost = r.drawBool(0.2)

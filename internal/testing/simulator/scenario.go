@@ -57,7 +57,7 @@ func (s *Simulation) Get(key int) *Read { return s.startRead(s.clients[0], build
 // BlockClients cuts every client off from members, and from no other, until the next Heal.
 func (s *Simulation) BlockClients(members ...int) {
 	for _, sender := range s.clients {
-		sender.blockedMembers, sender.isRelayBlocked = 0, true
+		sender.blockedMembers = 0
 		for _, member := range members {
 			sender.blockedMembers.Add(member)
 		}

@@ -304,6 +304,5 @@ func TestGatewaysThatDelayReadsCannotExhaustTheRateQuota(t *testing.T) {
 
 	s.addClient() // The handshakes of a new host are delayed for longer than the bucket's second.
 	s.clients[0] = s.clients[1]
-	err := s.RunFor(10 * time.Second)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, fmt.Sprint(err), clientcore.ErrRateLimited.Error()) })
+	require.NoError(t, s.RunFor(10*time.Second))
 }

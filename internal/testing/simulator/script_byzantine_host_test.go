@@ -87,7 +87,7 @@ func TestW1FrameNeedsSignatureOfItsHost(t *testing.T) {
 }
 
 func TestW1EachWriteOfFrameIsAdmitted(t *testing.T) {
-	s := startCluster(t, 4, relayLiar)
+	s := startCluster(t, 4, byzantineMember)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	requireRevokedSession(t, h)
 	request := h.signWriteFrame(ownSession, revokedSession)
@@ -97,7 +97,7 @@ func TestW1EachWriteOfFrameIsAdmitted(t *testing.T) {
 
 	// The primary orders a forwarded request without admitting it.
 	sequence := s.GetCommittedSequence()
-	s.Inject(Packet{From: relayLiar, To: 0, Message: &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: &wire.Forward{Requests: [][]byte{request.Encoded}}}}})
+	s.Inject(Packet{From: byzantineMember, To: 0, Message: &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: &wire.Forward{Requests: [][]byte{request.Encoded}}}}})
 	require.NoError(t, s.RunUntil(time.Second, func() bool {
 		return s.GetCommittedSequence() > sequence && s.GetCommittedBlock(s.GetCommittedSequence()).GetWriteCount() == 2
 	}), "W2 violated: a revoked signer's write was executed")

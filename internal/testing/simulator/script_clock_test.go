@@ -68,7 +68,8 @@ func TestKeysThatAreNeverSubmittedDoNotPileUp(t *testing.T) {
 	s.StepClock(member, -time.Hour)
 	s.SetIssuerDown(member, false)
 	require.NoError(t, s.RunFor(20*time.Second))
-	require.Len(t, disk.keys, 4)
+	require.LessOrEqual(t, len(disk.keys), 6, "a new pair is created before its predecessor is erased")
+	require.NoError(t, s.RunUntil(100*time.Millisecond, func() bool { return len(disk.keys) == 4 }))
 }
 
 // Clients refuse such a key's binding for up to 30 s after the correction.

@@ -9,8 +9,8 @@ import (
 
 // Each new host asks a random member for the results, so some of them ask a liar.
 func TestR5FutureFloorsDelayNoReadUntilItsFrameExpires(t *testing.T) {
-	options := buildDirectOptions(7)
-	options.Liars, options.HasDirectReads = []int{1, 2}, true
+	options := DefaultOptions(7)
+	options.Liars = []int{1, 2}
 	s := startClusterWithOptions(t, options)
 	requireSavedPut(t, s, 0)
 	s.adversary.lies.LiesToClients = true

@@ -20,7 +20,7 @@ const (
 
 func buildGatewayOptions(liars ...int) Options {
 	options := DefaultOptions(7)
-	options.Gateways, options.Sites = GatewayOptions{IsEnabled: true, SeparateCount: 2}, BuildConsortiumSites(0)
+	options.Gateways, options.Sites = GatewayOptions{SeparateCount: 2}, BuildConsortiumSites(0)
 	options.ClientCount, options.Liars, options.NetworkLatency, options.MaxClockSkew = 1, liars, 200*time.Microsecond, 30*time.Second
 	return options
 }

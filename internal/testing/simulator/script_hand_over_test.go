@@ -12,7 +12,7 @@ import (
 // that missed the commit would still be a quorum of the old list, and would answer with old values.
 func TestM2QuorumOfNewListAloneSavesNoWrite(t *testing.T) {
 	const liar, lagging, replaced, added = 1, 2, 3, 4
-	options := buildDirectOptions(4)
+	options := DefaultOptions(4)
 	options.Liars, options.SpareCount = []int{liar}, 1
 	s := startClusterWithOptions(t, options)
 	reader := connectNewClient(t, s)

@@ -46,7 +46,7 @@ func TestStaleMinorityCannotAnswerRead(t *testing.T) {
 // accepted that, a later read from the other replicas would bring the key back.
 func TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion(t *testing.T) {
 	const deletingMember, laggingMember, liar = 1, 2, 3
-	options := buildDirectOptions(4)
+	options := DefaultOptions(4)
 	options.Liars = []int{liar}
 	s := New(options)
 	for _, sender := range s.clients {
@@ -84,7 +84,7 @@ func TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion(t *testing.T) {
 // A stall has raised the host's timeout to its limit, and with it the lifetime of a frame.
 func TestReadThatAwaitsLiarAsksFailedMemberAgain(t *testing.T) {
 	const liar, resetMember = 3, 2
-	options := buildDirectOptions(4)
+	options := DefaultOptions(4)
 	options.Liars = []int{liar}
 	s := startClusterWithOptions(t, options)
 	host := connectNewClient(t, s)

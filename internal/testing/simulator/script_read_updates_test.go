@@ -26,7 +26,6 @@ func findQuorumRoundTrip(s *Simulation, killedMembers []int) time.Duration {
 // measureHotKeyReads reads a key that is written every 5 ms, one read at a time. The latencies are in ascending order.
 func measureHotKeyReads(t *testing.T, s *Simulation, writer *directWriter, readCount int) (latencies []time.Duration) {
 	t.Helper()
-	s.options.Sites.DelaysDials = true
 	s.clients[0].host.CloseConnections(s.GetTime(), errSocketClosed)
 	s.startRead(s.clients[0], buildGet(0))
 	require.NoError(t, s.RunFor(time.Second))

@@ -9,7 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
-// delaySentMessages replaces the socket's alterMessage, which registers a host's writes.
 func delaySentMessages(s *Simulation, sender *socket, delay time.Duration) {
 	sender.alterMessage = func(encoded []byte) [][]byte {
 		sender.lastArrivalTime = s.now + delay
@@ -21,23 +20,24 @@ func delaySentMessages(s *Simulation, sender *socket, delay time.Duration) {
 func TestChangingKeyIsReadableBesideRepliesSlowerThanHistory(t *testing.T) {
 	const slow, down = 2, 3
 	options := DefaultOptions(4)
-	options.HasDirectReads = true
+	options.Gateways.SeparateCount = 0
 	s := startClusterWithOptions(t, options)
 	s.Kill(down)
+	s.options.Gateways.SeparateCount = 1 // Only the reader uses it.
+	s.addSeparateGateway()
 	s.addClient()
 	reader := s.clients[len(s.clients)-1]
+	reader.hasOnlySeparateGateways = true
+	require.NoError(t, s.RunFor(2*redialInterval))
 	readKey := func(key int) *Read {
 		read := s.startRead(reader, buildGet(key))
 		require.NoError(t, s.RunFor(10*time.Second))
 		return read
 	}
 	require.NotNil(t, readKey(0).Result) // It connects the reader.
-	for _, connection := range s.companies[slow].machine.process.clientConnections {
-		if connection.host == reader {
-			delaySentMessages(s, connection.socket.peer, 300*time.Millisecond)
-			delaySentMessages(s, connection.socket, 2200*time.Millisecond)
-		}
-	}
+	link := s.gateways[0].running.links[slow].socket
+	delaySentMessages(s, link, 300*time.Millisecond)
+	delaySentMessages(s, link.peer, 2200*time.Millisecond)
 	s.scheduleEvery(100*time.Millisecond, func() { s.Put(0) })
 	require.NotNil(t, readKey(1).Result)
 	read := readKey(0)

@@ -55,42 +55,14 @@ func requireForgedDirectAnswersAreIgnored(t *testing.T, s *Simulation, host *cli
 	require.Nil(t, read.Result)
 }
 
-func buildDirectOptions(memberCount int) Options {
-	options := DefaultOptions(memberCount)
-	options.HasDirectReads = true
-	return options
-}
-
 func TestR3DirectAnswerNeedsBindingWithActiveKey(t *testing.T) {
-	s := startClusterWithOptions(t, buildDirectOptions(4))
+	s := startClusterWithOptions(t, DefaultOptions(4))
 	rotateKeys(t, s, 0, 1, 2)
 	requireForgedDirectAnswersAreIgnored(t, s, connectNewClient(t, s), 3, s.genesis.Epoch, s.ledger.getLatestEpoch(), "R3 violated: retired keys answered in the current epoch")
 }
 
-func TestR3RelayedAnswerNeedsBindingWithActiveKey(t *testing.T) {
-	s := startCluster(t, 4, relayLiar)
-	rotateKeys(t, s, 0, 1)
-	a, epoch := startRelayAttack(t, s), s.ledger.getLatestEpoch()
-	var impostors []*clientConnection
-	for member := range 2 {
-		impostors = append(impostors, impersonateMember(t, s, a.victim, member, func(*clientConnection, *wire.ClientMessage) {}))
-		bindWithKeyOf(s, impostors[member], s.genesis.Epoch, epoch)
-	}
-	require.NoError(t, s.RunFor(15*time.Millisecond))
-	read := a.interceptRead()
-	var answers []*wire.FrameAnswer
-	for member, c := range impostors {
-		answer := buildForgedAnswer(member, epoch)
-		mac := c.relayKey.ComputeAnswerMAC(a.message.GetRead().Number, answer)
-		answer.Mac, answers = mac[:], append(answers, answer)
-	}
-	a.deliverAnswers("R3 violated: retired keys answered through a relay", buildForgedAnswer(relayLiar, epoch), answers)
-	require.Zero(t, a.victim.host.GetStatistics().ForgedRelayedAnswerCount)
-	require.Nil(t, read.Result)
-}
-
 func TestR3AnswerInEpochOfEarlierMemberListDoesNotCount(t *testing.T) {
-	s := startClusterWithOptions(t, buildDirectOptions(5))
+	s := startClusterWithOptions(t, DefaultOptions(5))
 	s.RemoveMember(4)
 	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
 	rotateKeys(t, s, 0, 1, 2)
@@ -107,7 +79,7 @@ func TestR3AnswerInEpochOfEarlierMemberListDoesNotCount(t *testing.T) {
 
 // startClusterWithExpiredBindings returns a host whose bindings, with the keys of epoch 0, have expired while it was idle.
 func startClusterWithExpiredBindings(t *testing.T) (*Simulation, *client) {
-	options := buildDirectOptions(4)
+	options := DefaultOptions(4)
 	options.RotationInterval = 2 * time.Second
 	s := startClusterWithOptions(t, options)
 	host := connectNewClient(t, s)
@@ -143,10 +115,10 @@ func TestK3WriteReplyNeedsUnexpiredBinding(t *testing.T) {
 
 // The liar's reply is among the first q, because one correct member is cut off.
 func TestW3ReplyNeedsSignatureOfActiveKey(t *testing.T) {
-	s := startCluster(t, 4, relayLiar)
-	rotateKeys(t, s, relayLiar)
-	retiredKey := s.GetSigner(s.genesis.Epoch.GetActiveKey(relayLiar))
-	findConnection(t, s, s.clients[0], relayLiar).socket.alterMessage = func(encoded []byte) [][]byte {
+	s := startCluster(t, 4, byzantineMember)
+	rotateKeys(t, s, byzantineMember)
+	retiredKey := s.GetSigner(s.genesis.Epoch.GetActiveKey(byzantineMember))
+	findConnection(t, s, s.clients[0], byzantineMember).socket.alterMessage = func(encoded []byte) [][]byte {
 		message := &wire.ReplicaMessage{}
 		if require.NoError(t, message.UnmarshalVT(encoded)); message.GetWriteReply() != nil {
 			message.GetWriteReply().Signature = retiredKey.Sign(operation.BuildExecutedBytes(s.genesis.ClusterID, message.GetWriteReply().Proof.Executed))
@@ -157,7 +129,7 @@ func TestW3ReplyNeedsSignatureOfActiveKey(t *testing.T) {
 	write := s.Put(0)
 	require.NoError(t, s.RunFor(100*time.Millisecond), "W3 violated: a receipt lacks q signatures of active keys")
 	require.False(t, write.IsDone)
-	require.EqualValues(t, 1, s.clients[0].host.GetMemberCounters()[relayLiar].ForgedCount)
+	require.EqualValues(t, 1, s.clients[0].host.GetMemberCounters()[byzantineMember].ForgedCount)
 	s.BlockClients()
 	waitForCode(t, s, write, wire.Code_CODE_OK)
 }

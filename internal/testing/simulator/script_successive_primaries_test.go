@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -21,10 +22,10 @@ func TestPrimariesThatDelayCensorAndEquivocateInTurnAreEachReplaced(t *testing.T
 			s.scheduleAfter(150*time.Millisecond, func() { s.Inject(packet) })
 		case packet.To == censor && isMessageKind(packet, "forward"):
 		case packet.From == equivocator && proposal != nil && packet.To > 3:
-			block, err := operation.DecodeCommittedBlock(proposal.Block, s.genesis.ClusterID)
+			compact, err := operation.DecodeCompactBlock(proposal.Block, s.genesis.ClusterID, s.verifier, nil)
 			require.NoError(t, err)
-			block.Time++
-			block = operation.NewBlock(block.BlockHeader, block.Requests)
+			compact.Time++
+			block := operation.NewBlock(compact.BlockHeader, slices.DeleteFunc(compact.Requests, func(request *operation.Request) bool { return request == nil }))
 			packet.Message = wrapProposal(s.SignBallot(equivocator, buildBallot(wire.Phase_PHASE_PREPARE, proposal.Vote.Ballot.View, block)), block)
 			s.Inject(packet)
 		default:

@@ -21,7 +21,7 @@ const (
 
 // loadPhase counts the operations that were offered during one phase, whenever they end.
 type loadPhase struct {
-	offeredCount, refusedCount        int
+	offeredCount                      int
 	onTimeReadCount, onTimeWriteCount int
 	maxInFlightMessageCount           int
 }
@@ -40,19 +40,15 @@ func offerLoad(t *testing.T, s *Simulation, ratePerSecond int, duration time.Dur
 				}
 			}
 		}
-		var err error
 		if phase.offeredCount%operationsPerWrite != 0 {
 			read := s.newRead(sender, buildGet(0))
-			read.onDone, err = countIfOnTime(&phase.onTimeReadCount), s.submitRead(read, false)
-			if err == nil {
-				s.scheduleAfter(callerTimeout, func() { sender.host.CancelRead(read.core) })
-			}
-		} else if err = sender.host.CheckWriteLoad(s.GetTime(), sender.sessions[0]); err == nil {
+			s.submitRead(read, false)
+			read.onDone, read.core.CallerDeadline = countIfOnTime(&phase.onTimeReadCount), s.GetTime().Add(callerTimeout)
+			s.scheduleAfter(callerTimeout, func() { sender.host.CancelRead(read.core) })
+		} else {
 			s.queueWrite(sender, s.buildTransaction(s.buildPut(1, nil)), nil, longDeadline).onDone = countIfOnTime(&phase.onTimeWriteCount)
 		}
-		if s.flushClient(sender); err != nil {
-			phase.refusedCount++
-		}
+		s.flushClient(sender)
 		require.NoError(t, s.RunFor(interval))
 		phase.maxInFlightMessageCount = max(phase.maxInFlightMessageCount, s.inFlightMessageCount)
 		if limit := len(s.clients) * framesPerHost * len(s.machines); s.inFlightMessageCount > limit {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -185,7 +186,12 @@ func TestByzantineForwardsDoNotDeposeCorrectPrimary(t *testing.T) {
 		}
 		require.NoError(t, s.RunFor(12*time.Millisecond))
 	}
+	delay := buildDelay(time.Millisecond, time.Millisecond)
+	s.gateways[0].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
+		return packet.GetMember() == liar || delay(c, packet, to)
+	}
 	write := s.Put(0)
+	waitUntil(t, s, func() bool { return write.Request != nil })
 	forward(write.Request)
 	require.NoError(t, s.RunUntil(100*time.Millisecond, func() bool { return write.IsDone }))
 	require.NoError(t, s.RunFor(300*time.Millisecond))

@@ -21,13 +21,11 @@ type server struct {
 	frontend    *frontend.Server
 	credentials *frontend.Credentials
 	// worker also collects the effects of the readers and timers, which share its core.
-	worker        frontend.Worker
-	relayDeadline time.Time
+	worker frontend.Worker
 
-	links      *linkServer
-	sockets    []*socket
-	relayLinks []*relayLink // By member.
-	// clientConnections holds the open connections, by the ID in their tickets.
+	links   *linkServer
+	sockets []*socket
+	// clientConnections holds the open connections, by their channel IDs.
 	clientConnections map[uint64]*clientConnection
 }
 
@@ -57,7 +55,7 @@ func (p *process) openFrontend() {
 	if err != nil {
 		s.failf(RuleReplicaFailure, "%s: %v", p.name, err)
 	}
-	p.relayLinks, p.clientConnections = make([]*relayLink, len(s.companies)), map[uint64]*clientConnection{}
+	p.clientConnections = map[uint64]*clientConnection{}
 	p.frontend = frontend.NewServer(frontend.Config{
 		RequestVerifier: p.simulation.verifier,
 
@@ -65,9 +63,7 @@ func (p *process) openFrontend() {
 		WorkerCount: 1, RunsJobsInline: s.options.CPUCosts == CPUCosts{}, ConnectionLimit: connectionLimit,
 	}, p.readClock())
 	p.scheduleTick()
-	if s.options.Gateways.IsEnabled {
-		p.openLinkServer()
-	}
+	p.openLinkServer()
 }
 
 func (p *process) scheduleTick() {
@@ -102,15 +98,6 @@ func (p *process) StartWorker() {
 	})
 }
 
-func (p *process) ScheduleTimer(deadline time.Time) {
-	p.relayDeadline = deadline
-	p.scheduleAfter(max(deadline.Sub(p.readClock()), minTimerDelay), func() {
-		if p.relayDeadline.Equal(deadline) {
-			p.runOnCPU(func() { p.frontend.HandleTimer(&p.worker.Effects) })
-		}
-	})
-}
-
 func (p *process) StartDiskRead(read func()) { p.scheduleAfter(200*time.Microsecond, read) }
 
 func (p *process) RecordRead(time.Time, *membership.Identity, *wire.Query, *wire.ReadAnswer) {}
@@ -131,12 +118,12 @@ type clientConnection struct {
 	socket   *socket
 	host     *client
 	exporter channel.Exporter
-	relayKey channel.RelayKey
 	lies     connectionLies
 }
 
-// acceptClient returns the host's end of a new connection, and its exporter value.
-func (p *process) acceptClient(host *client) (*socket, channel.Exporter) {
+// acceptByzantineHost returns the host's end of a new connection, and its exporter value. Such a host chooses its own
+// gateway, so its messages reach the front end without one.
+func (p *process) acceptByzantineHost(host *client) (*socket, channel.Exporter) {
 	s := p.simulation
 	dialed, accepted := s.newSocketPair(nil, p)
 	secret := s.random.drawSecret()
@@ -150,8 +137,7 @@ func (p *process) acceptClient(host *client) (*socket, channel.Exporter) {
 
 func (p *process) serveClient(c *clientConnection) {
 	s, accepted := p.simulation, c.socket
-	c.relayKey = c.exporter.DeriveRelayKey()
-	p.clientConnections[c.relayKey.ConnectionID] = c
+	p.clientConnections[c.exporter.DeriveChannelID()] = c
 	accepted.handleMessage = func(encoded []byte) {
 		if p.cpuCost += s.options.CPUCosts.Message; p.isByzantine {
 			s.adversary.observeClientMessage(c, encoded)
@@ -159,7 +145,7 @@ func (p *process) serveClient(c *clientConnection) {
 		c.HandleMessage(encoded, &p.worker.Effects)
 	}
 	accepted.handleClose = func() {
-		delete(p.clientConnections, c.relayKey.ConnectionID)
+		delete(p.clientConnections, c.exporter.DeriveChannelID())
 		c.Close()
 	}
 	if s.adversary.isLiar(p.member) {
@@ -185,65 +171,4 @@ func (c *clientConnection) HandleSessionClosed(uint32) {}
 
 func (c *clientConnection) HandleRequest(*wire.ClientMessage, *frontend.Effects) error {
 	return frontend.ErrUnavailable // Statuses, subscriptions, audit logs and backups are internal/server/replica's.
-}
-
-// relayLink is the connection on which a replica relays to another member (R8).
-type relayLink struct {
-	socket            *socket
-	lastReachableTime time.Duration
-}
-
-// maintainRelayLink dials or times out the link from relay to the process of target.
-func (s *Simulation) maintainRelayLink(relay *process, target *machine) {
-	current, member := relay.relayLinks[target.member], target.process
-	isUsable := member != nil && s.isReachable(relay.machine, target) && s.isReachable(target, relay.machine)
-	switch {
-	case current == nil && isUsable && relay.isKnownMember(target.member) && member.isKnownMember(relay.member):
-		s.openRelayLink(relay, member)
-	case current == nil || current.socket.peer.owner.machine != target:
-	case isUsable && current.socket.peer.owner == member:
-		current.lastReachableTime = s.now
-	case s.now-current.lastReachableTime > idleTimeout:
-		current.socket.Close()
-	}
-}
-
-func (s *Simulation) openRelayLink(relay, member *process) {
-	dialed, accepted := s.newSocketPair(relay, member)
-	relay.relayLinks[member.member] = &relayLink{socket: dialed, lastReachableTime: s.now}
-	dialed.isReachable = func() bool { return s.isReachable(member.machine, relay.machine) }
-	accepted.isReachable = func() bool { return s.isReachable(relay.machine, member.machine) }
-	checkDecoded := func(sender, receiver *process, err error) {
-		if receiver.cpuCost += s.options.CPUCosts.Message; err != nil && !sender.isByzantine {
-			s.failf(RuleReplicaFailure, "%s cannot decode a relay message of correct replica %s: %v", receiver.name, sender.name, err)
-		}
-	}
-	dialed.handleMessage = func(encoded []byte) {
-		checkDecoded(member, relay, relay.frontend.HandleRelayResponse(member.member, encoded, &relay.worker.Effects))
-	}
-	dialed.handleClose = func() {
-		relay.relayLinks[member.member] = nil
-		relay.frontend.SetRelayLink(member.member, nil, &relay.worker.Effects)
-	}
-	requests := map[uint64]*wire.RelayRequest{} // A liar's, by handle.
-	accepted.handleMessage = func(encoded []byte) {
-		request := &wire.RelayRequest{}
-		if request.UnmarshalVTUnsafe(encoded) == nil {
-			s.tracef("%s <- %s relays frame=%d min_sequence=%d", member.name, relay.name, request.Frame.GetNumber(), request.Frame.GetMinSequence())
-		}
-		if c := member.clientConnections[request.ConnectionId]; c != nil && c.host.isRelayBlocked && !c.host.canReach(member.machine) {
-			return
-		}
-		if accepted.alterMessage != nil {
-			requests[request.Handle] = request
-		}
-		checkDecoded(relay, member, member.frontend.HandleRelayRequest(accepted, encoded, &member.worker.Effects))
-	}
-	if s.adversary.isLiar(relay.member) {
-		dialed.alterMessage = func(encoded []byte) [][]byte { return s.adversary.alterRelayRequest(relay, member.member, encoded) }
-	}
-	if s.adversary.isLiar(member.member) {
-		accepted.alterMessage = func(encoded []byte) [][]byte { return s.adversary.alterRelayResponse(member, requests, encoded) }
-	}
-	relay.runOnCPU(func() { relay.frontend.SetRelayLink(member.member, dialed, &relay.worker.Effects) })
 }

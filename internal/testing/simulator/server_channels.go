@@ -24,6 +24,7 @@ func (p *process) openLinkServer() {
 	p.links.Terminator = terminator.New(p.links, &s.channelCounters)
 	p.links.scheduleTick()
 	s.startGateway(p.gateway, p)
+	s.scheduleAfter(0, s.maintainGatewayLinks) // A gateway serves its first host after its first dials.
 }
 
 func (l *linkServer) scheduleTick() {
@@ -60,7 +61,7 @@ func (l *linkServer) StartHandshake(route *terminator.Route) channel.Pipe {
 func (l *linkServer) AcceptChannel(accepted *terminator.Channel, exporter channel.Exporter) terminator.Connection {
 	p := l.owner
 	c := &clientConnection{socket: &socket{simulation: p.simulation, owner: p, channel: accepted}, host: l.acceptedHost, exporter: exporter}
-	c.Connection = p.frontend.AcceptChannel(channelSender{Channel: accepted, socket: c.socket}, exporter, c)
+	c.Connection = p.frontend.Accept(channelSender{Channel: accepted, socket: c.socket}, exporter, c)
 	p.serveClient(c)
 	return channelConnection{c}
 }

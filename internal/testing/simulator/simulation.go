@@ -127,9 +127,7 @@ func New(options Options) *Simulation {
 		}
 		s.clients = append(s.clients, s.newClient(fmt.Sprintf("c%d", index), keys...))
 	}
-	if options.Gateways.IsEnabled {
-		s.addGateways()
-	}
+	s.addGateways()
 	s.adversary = newAdversary(s)
 	if len(options.Twins) > 0 {
 		s.drawSides()

@@ -18,8 +18,6 @@ type Sites struct {
 	RoundTrips  [][]time.Duration
 	MemberSites []int
 	HostSite    int
-	// DelaysDials applies RoundTrips to the hosts' dials too, from which they learn their round trips.
-	DelaysDials bool
 }
 
 // BuildConsortiumSites returns the sites of workloads/consortium.json, with all hosts at hostSite.

@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -16,15 +15,13 @@ const (
 
 var errSocketClosed = errors.New("the connection is closed")
 
-// socket is one end of a client connection or a relay link. Like TCP it delivers encoded messages once
+// socket is one end of a host's connection or a gateway's link. Like TCP it delivers encoded messages once
 // and in order, so a lost packet delays all that follow it. It implements the Sender of both ends.
 type socket struct {
 	simulation *Simulation
 	peer       *socket
 	// owner is nil at a host's end.
 	owner *process
-	// neighbor, at a gateway's end, is a replica of the same site.
-	neighbor *process
 	// channel, if set, takes the place of peer.
 	channel *terminator.Channel
 	// isReachable reports whether packets arrive at this end.
@@ -88,7 +85,7 @@ func (k *socket) Flush() {
 		return
 	}
 	s, faults, messages := k.simulation, k.simulation.network.faults, k.unflushed
-	delay := s.drawLinkLatency(cmp.Or(k.owner, k.neighbor), cmp.Or(k.peer.owner, k.peer.neighbor))
+	delay := s.drawLinkLatency(k.owner, k.peer.owner)
 	if s.random.drawBool(faults.LossProbability) {
 		delay += s.random.drawDuration(0, 10*retransmissionInterval)
 	}

@@ -32,20 +32,6 @@ func (s *Simulation) traceMessage(sender, receiver *process, message *wire.PeerM
 	}
 }
 
-func (s *Simulation) traceReply(receiver *client, sender *process, message *wire.ReplicaMessage) {
-	if s.options.Trace == nil {
-		return
-	}
-	detail := strings.TrimPrefix(fmt.Sprintf("%T", message.Body), "*wire.ReplicaMessage_")
-	for _, answer := range message.GetReadReply().GetAnswers() {
-		detail += fmt.Sprintf(" (r%d sequence=%d reads=%d)", answer.GetMember(), answer.GetSequence(), answer.GetStatementCount())
-	}
-	if refusal := message.GetRefusal(); refusal != nil {
-		detail += " " + refusal.Reason.String()
-	}
-	s.printTracef("%s <- %s request_id=%x %s", receiver.name, sender.name, message.RequestId, detail)
-}
-
 func (s *Simulation) traceRecord(writer *process, record *wire.Record, encoded []byte) {
 	s.hashEvent(encoded)
 	if s.options.Trace != nil {

@@ -19,13 +19,8 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "direct_answer_under_any_key",
-		edits:     []edit{{"internal/core/clientcore/read_frame.go", "return keys.hasKey(epoch, int(answer.Member), h.now)", "return frame.relay == noRelay || keys.hasKey(epoch, int(answer.Member), h.now)"}},
+		edits:     []edit{{"internal/core/clientcore/read_frame.go", "return keys.hasKey(epoch, int(answer.Member), h.now)", "return true || keys.hasKey(epoch, int(answer.Member), h.now)"}},
 		detectors: []detector{{simulatorPackage, "TestR3DirectAnswerNeedsBindingWithActiveKey", "linearizability at .*R3 violated"}},
-	},
-	{
-		name:      "relayed_answer_under_any_key",
-		edits:     []edit{{"internal/core/clientcore/read_frame.go", "return keys.hasKey(epoch, int(answer.Member), h.now)", "return frame.relay != noRelay || keys.hasKey(epoch, int(answer.Member), h.now)"}},
-		detectors: []detector{{simulatorPackage, "TestR3RelayedAnswerNeedsBindingWithActiveKey", "linearizability at .*R3 violated"}},
 	},
 	{
 		name: "answer_under_expired_binding",
@@ -43,7 +38,7 @@ var requestPathMutations = []mutation{
 	{
 		name:      "answer_below_floor",
 		edits:     []edit{{"internal/core/frontend/frame.go", "j.epoch = serving.Epoch", "if j.epoch = serving.Epoch; j.frame.MinSequence > 0 {\nsequence = j.frame.MinSequence\n}"}},
-		detectors: []detector{{simulatorPackage, "TestR5RelayCannotAskForEarlierState", "linearizability at .*R5 violated"}},
+		detectors: []detector{{"internal/core/frontend", "TestR5FrameCannotAskForEarlierState", "R5 violated"}},
 	},
 	{
 		name:      "floor_shared_with_other_reads",
@@ -56,32 +51,9 @@ var requestPathMutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestR5RevokedReaderCannotReuseFloorOfEarlierFrame", "R5 violated: a frame has no limit"}},
 	},
 	{
-		name:  "ticket_unchecked",
-		edits: []edit{{"internal/core/frontend/relay.go", " || !c.relayKey.VerifyTicket(job.frame.Number, job.readsDigest, request.Mac)", ""}},
-		detectors: []detector{
-			{simulatorPackage, "TestR8RelayCannotCollectAnswersToFutureFrame", "linearizability at .*R8 violated"},
-			{simulatorPackage, "TestR8RelayCannotReplaceReads", "linearizability at .*R8 violated"},
-		},
-	},
-	{
-		name:      "relayed_answer_unchecked",
-		edits:     []edit{{"internal/core/clientcore/read_frame.go", "!h.links[member].conn.relayKey.VerifyAnswer(frame.message.Number, answer)", "false"}},
-		detectors: []detector{{simulatorPackage, "TestR8RelayCannotChangeStatements", "linearizability at .*R8 violated"}},
-	},
-	{
-		name:      "answer_mac_without_frame_number",
-		edits:     []edit{{"internal/protocol/channel/relay_key.go", "answerMACKind, frameNumber,", "answerMACKind, 0,"}},
-		detectors: []detector{{simulatorPackage, "TestR8RelayCannotReplayAnswersToEarlierFrame", "linearizability at .*R8 violated"}},
-	},
-	{
-		name:      "relayed_results_used",
-		edits:     []edit{{"internal/core/clientcore/read_frame.go", "answer.Results = nil", ""}},
-		detectors: []detector{{simulatorPackage, "TestR8ResultsInRelayedAnswerAccuseNobody", "R8 violated"}},
-	},
-	{
-		name:      "ticket_outlives_connection",
-		edits:     []edit{{"internal/core/clientcore/link.go", "frame.ticketed.Remove(l.member)", "_ = frame"}},
-		detectors: []detector{{simulatorPackage, "TestR8AnswerForClosedConnectionIsIgnored", "panic: .*R8 violated"}},
+		name:      "record_tag_unchecked",
+		edits:     []edit{{"internal/protocol/channel/record.go", "encoded[len(covered):], covered); err != nil", "encoded[len(covered):], covered); err != nil && false"}},
+		detectors: []detector{{simulatorPackage, "TestG2GatewayCannotChangeAnswers", "linearizability at .*G2 violated"}},
 	},
 	{
 		name:      "frames_outlive_member_list",

@@ -26,8 +26,6 @@ type Cluster struct {
 	Machine  *state.Machine
 	Replicas []*Replica
 	getTime  func() time.Time
-	// connections holds every Connection by the ID that tickets name.
-	connections sync.Map
 
 	mutex    sync.Mutex
 	executed map[wire.Digest]executedRequest
@@ -48,9 +46,8 @@ type Replica struct {
 	// NextKey is announced once on each connection, after its binding.
 	NextKey atomic.Pointer[pkitest.Key]
 
-	cluster     *Cluster
-	script      atomic.Pointer[Script]
-	relayScript atomic.Pointer[RelayScript]
+	cluster *Cluster
+	script  atomic.Pointer[Script]
 }
 
 // NewCluster returns seven replicas on the clock getTime. editMember may be nil.
@@ -70,21 +67,6 @@ func (c *Cluster) SetScript(edit Script, members ...int) {
 	for _, member := range members {
 		c.Replicas[member].script.Store(&edit)
 	}
-}
-
-// SetRelayScript applies edit on every replica, one call at a time, and returns the count of calls.
-func (c *Cluster) SetRelayScript(edit RelayScript) *atomic.Int64 {
-	var mutex sync.Mutex
-	var callCount atomic.Int64
-	for _, replica := range c.Replicas {
-		replica.relayScript.Store(new(RelayScript(func(answers []*wire.FrameAnswer) []*wire.FrameAnswer {
-			mutex.Lock()
-			defer mutex.Unlock()
-			callCount.Add(1)
-			return edit(answers)
-		})))
-	}
-	return &callCount
 }
 
 // ExecuteBlock executes requests without admitting them, as a primary may order them. The replicas

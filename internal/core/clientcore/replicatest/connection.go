@@ -3,7 +3,6 @@ package replicatest
 import (
 	"errors"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -21,11 +20,8 @@ import (
 type Connection struct {
 	*Replica
 	exporter channel.Exporter
-	relayKey channel.RelayKey
 	send     func(*wire.ReplicaMessage)
 
-	// mutex is needed because other members' relays use the connection too.
-	mutex                  sync.Mutex
 	sessions               map[uint32]*membership.Identity
 	boundKey, announcedKey *pkitest.Key
 	sentEpoch              *membership.Epoch
@@ -33,9 +29,7 @@ type Connection struct {
 
 // Accept returns a connection that passes its messages to send.
 func (r *Replica) Accept(exporter channel.Exporter, send func(*wire.ReplicaMessage)) *Connection {
-	c := &Connection{Replica: r, exporter: exporter, relayKey: exporter.DeriveRelayKey(), send: send, sessions: map[uint32]*membership.Identity{}}
-	r.cluster.connections.Store(c.relayKey.ConnectionID, c)
-	return c
+	return &Connection{Replica: r, exporter: exporter, send: send, sessions: map[uint32]*membership.Identity{}}
 }
 
 // HandleMessage sends the reply, unless a script drops it. No script applies to the reply to a session proof.
@@ -47,10 +41,8 @@ func (c *Connection) HandleMessage(request *wire.ClientMessage) {
 	if reply.RequestId = request.RequestId; request.GetOpenSession() == nil {
 		reply = c.applyScript(request, reply)
 	}
-	if answers := reply.GetReadReply(); len(answers.GetAnswers()) > 0 && len(request.GetRead().GetTickets()) > 0 {
-		if answers.Answers = c.relayFrame(request.GetRead(), answers.Answers); answers.Answers == nil {
-			return
-		}
+	if reply.GetRefusal().GetReason().NeedsBinding() {
+		c.sendContext(c.cluster.Machine.GetHead().Epoch)
 	}
 	if reply != nil {
 		c.send(reply)
@@ -58,8 +50,6 @@ func (c *Connection) HandleMessage(request *wire.ClientMessage) {
 }
 
 func (c *Connection) buildReply(request *wire.ClientMessage) *wire.ReplicaMessage {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	switch body := request.Body.(type) {
 	case *wire.ClientMessage_OpenSession:
 		genesis := c.cluster.Genesis
@@ -106,7 +96,6 @@ func (c *Connection) answerIssuerCheck(check *wire.IssuerCheck) *wire.ReplicaMes
 	return BuildRefusal(0, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED)
 }
 
-// answerFrame requires c.mutex.
 func (c *Connection) answerFrame(frame *wire.ReadFrame, sequence uint64) *wire.ReplicaMessage {
 	head := c.cluster.Machine.GetHead()
 	if sequence > head.Sequence {
@@ -125,7 +114,7 @@ func (c *Connection) answerFrame(frame *wire.ReadFrame, sequence uint64) *wire.R
 		}
 	}
 	c.sendContext(epoch)
-	return &wire.ReplicaMessage{IsBusy: true, Body: &wire.ReplicaMessage_ReadReply{ReadReply: &wire.ReadReply{Answers: []*wire.FrameAnswer{answer}}}}
+	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_ReadReply{ReadReply: &wire.ReadReply{Answers: []*wire.FrameAnswer{answer}}}}
 }
 
 func (c *Connection) answerRead(read *wire.Read, sequence uint64) (statement wire.Statement, result []byte) {
@@ -142,31 +131,6 @@ func (c *Connection) answerRead(read *wire.Read, sequence uint64) (statement wir
 	}
 	digest := operation.ComputeResultDigest(answer.Result)
 	return wire.NewStatement(answer.LastChange, digest[:]), answer.Result
-}
-
-// relayFrame appends the answers of the members with valid tickets, as their scripts leave them.
-func (c *Connection) relayFrame(frame *wire.ReadFrame, answers []*wire.FrameAnswer) []*wire.FrameAnswer {
-	relayed := &wire.ReadFrame{Number: frame.Number, Reads: frame.Reads}
-	sequence := min(answers[0].Sequence, c.cluster.Machine.GetExecutedSequence())
-	for encoded := range slices.Chunk(frame.Tickets, wire.RelayTicketSize) {
-		ticket := wire.DecodeRelayTicket(encoded)
-		found, _ := c.cluster.connections.Load(ticket.ConnectionID)
-		other, isConnected := found.(*Connection)
-		if !isConnected || !other.relayKey.VerifyTicket(frame.Number, frame.ComputeReadsDigest(), ticket.MAC[:]) {
-			continue
-		}
-		other.mutex.Lock()
-		reply := other.answerFrame(relayed, sequence)
-		other.mutex.Unlock()
-		for _, answer := range other.applyScript(&wire.ClientMessage{Body: &wire.ClientMessage_Read{Read: relayed}}, reply).GetReadReply().GetAnswers() {
-			mac := other.relayKey.ComputeAnswerMAC(frame.Number, answer)
-			answer.Results, answer.Mac, answers = nil, mac[:], append(answers, answer)
-		}
-	}
-	if edit := c.relayScript.Load(); edit != nil {
-		return (*edit)(answers)
-	}
-	return answers
 }
 
 func (c *Connection) answerWrite(encoded []byte) *wire.ReplicaMessage {
@@ -187,7 +151,7 @@ func (c *Connection) answerWrite(encoded []byte) *wire.ReplicaMessage {
 	c.sendContext(executed.epoch)
 	index := slices.IndexFunc(executed.results.Requests, func(other operation.RequestRange) bool { return other.Digest == request.Digest })
 	signature := c.getActiveKey(executed.epoch).Signer.Sign(operation.BuildExecutedBytes(executed.epoch.ClusterID, executed.results.Executed))
-	return &wire.ReplicaMessage{IsBusy: true, Body: &wire.ReplicaMessage_WriteReply{WriteReply: &wire.WriteReply{Proof: executed.results.BuildRangeProof(index), Signature: signature}}}
+	return &wire.ReplicaMessage{Body: &wire.ReplicaMessage_WriteReply{WriteReply: &wire.WriteReply{Proof: executed.results.BuildRangeProof(index), Signature: signature}}}
 }
 
 // sendContext sends the binding and the epoch record that the next reply needs.

@@ -9,13 +9,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Script edits a replica's own reply before it is sent, or returns nil to drop it. A frame that arrives
-// through a relay has request_id 0.
+// Script edits a replica's own reply before it is sent, or returns nil to drop it.
 type Script func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage
-
-// RelayScript edits what a relay sends: its own answer, followed by the authentic ones of the other
-// members. If it returns nil, the relay sends nothing.
-type RelayScript func(answers []*wire.FrameAnswer) []*wire.FrameAnswer
 
 // AllMembers lists the member indexes of a Cluster.
 var AllMembers = []int{0, 1, 2, 3, 4, 5, 6}

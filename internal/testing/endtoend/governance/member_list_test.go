@@ -3,7 +3,6 @@ package governance_test
 import (
 	"context"
 	"io/fs"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -186,15 +185,16 @@ func (c *cluster) requireOldClientsCatchUpOrFail(genesisTrust *client.Trust) {
 	require.NoError(t, err)
 	require.Equal(t, c.getGovernance().MemberListVersion, saved.GetMemberListVersion())
 
-	// Only f members of its list remain reachable for this client.
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	defer listener.Close()
-	addresses := map[string]string{}
-	for _, company := range genesisTrust.GetCompanies()[2:] {
-		addresses[company] = listener.Addr().String()
+	// Only f members of its list remain reachable.
+	var paused []int
+	for member := 2; member < len(genesisTrust.GetCompanies()); member++ {
+		if c.Companies[member].Replica.IsRunning() {
+			paused = append(paused, member)
+		}
 	}
-	session = c.openSessionWith(0, genesisTrust, client.Options{ReplicaAddresses: addresses})
+	c.PauseReplicas(paused...)
+	defer c.ResumeReplicas(paused...)
+	session = c.openSessionWith(0, genesisTrust, client.Options{})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	_, err = session.Get(ctx, sharedKey)

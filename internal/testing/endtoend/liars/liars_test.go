@@ -152,7 +152,7 @@ func openReader(f *fixture, operator *client.Session) (*client.Session, [2]clien
 		require.NoError(f.t, err)
 	}
 	f.RequireCommand(0, "namespace", "grant", "org1/default", "org1/reader")
-	host, err := client.New(trust, client.Options{HasDirectReads: true})
+	host, err := client.New(trust, client.Options{})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, host.Close()) })
 	reader, err := host.NewSession(client.SessionConfig{Credential: credentials[0], IssuerAddress: issuerAddress, IsRenewalDisabled: true})

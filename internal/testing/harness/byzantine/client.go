@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
-	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/testing/channeltest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -24,7 +24,7 @@ const AnsweredDetail = "answered"
 
 const (
 	requestLifetime = time.Minute
-	// maxUnsentBytes keeps a flood within the connection's queue.
+	// maxUnsentBytes bounds the memory of a flood.
 	maxUnsentBytes = 1 << 20
 )
 
@@ -50,7 +50,7 @@ type ClientConfig struct {
 type Client struct {
 	ClientConfig
 	*activation
-	conns     []*transport.Conn
+	conns     []*channeltest.Conn
 	sessionID []byte
 	hostKey   signature.Signer
 	// executedSequence is that of the latest answer to a read.
@@ -114,20 +114,18 @@ func StartClient(ctx context.Context, config ClientConfig) (*Client, error) {
 	return c, nil
 }
 
-// connectMember sends a session proof, and does not wait for its reply.
-func (c *Client) connectMember(member int) (*transport.Conn, error) {
+// connectMember opens a channel through the member's own embedded gateway. It sends a session proof, and
+// does not wait for its reply.
+func (c *Client) connectMember(member int) (*channeltest.Conn, error) {
 	members := c.Genesis.Epoch.MemberList
-	ctx, cancel := context.WithTimeout(c.ctx, controlTimeout)
-	defer cancel()
-	conn, err := transport.Dial(ctx, members.Members[member].ClientAddress, transport.NewClientConfig(transport.ClientProtocol, members, member),
-		transport.Options{MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: 4 * maxUnsentBytes})
+	conn, err := channeltest.Dial(c.ctx, members.Members[member].ClientAddress, members, member)
 	if err != nil {
 		return nil, fmt.Errorf("connect to member %d: %w", member, err)
 	}
 	return conn, conn.Send(c.signSession(conn))
 }
 
-func (c *Client) signSession(conn *transport.Conn) *wire.ClientMessage {
+func (c *Client) signSession(conn *channeltest.Conn) *wire.ClientMessage {
 	session := channel.Exporter(conn.GetExporterValue()).SignSession(c.Genesis.ClusterID, 0, c.Credential, c.hostKey)
 	return &wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}}
 }
@@ -151,7 +149,7 @@ func (c *Client) signRequest(number uint64, body *wire.RequestBody) *operation.R
 }
 
 // sendRequest sends request to one member, under the request number as its request ID. It counts no
-// effect if the connection is closed or its queue is full.
+// effect if the connection is closed.
 func (c *Client) sendRequest(member int, request *operation.Request) {
 	message := &wire.ClientMessage{RequestId: request.Body.RequestNumber, Body: &wire.ClientMessage_Write{Write: request.Encoded}}
 	if c.conns[member].Send(message) == nil {
@@ -159,7 +157,7 @@ func (c *Client) sendRequest(member int, request *operation.Request) {
 	}
 }
 
-func (c *Client) receiveReplies(member int, conn *transport.Conn) {
+func (c *Client) receiveReplies(member int, conn *channeltest.Conn) {
 	for {
 		frame, err := conn.ReadFrame()
 		var message wire.ReplicaMessage

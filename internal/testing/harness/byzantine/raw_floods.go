@@ -10,17 +10,18 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/transport"
-	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// A raw flood ignores windows and refusals, so only TCP slows it.
+// A raw flood ignores the windows of frames and refusals, so only the channel's flow control slows it.
 const (
 	rawFloodInterval = 10 * time.Millisecond
 	// A round sends rawFrameCount messages or rawWriteCount writes to each replica.
 	rawFrameCount = 128
 	rawWriteCount = 16
+	// rawProbeCount probes have about 32 KiB.
+	rawProbeCount = 8 * rawFrameCount
 	// A marked frame has markedReadCount reads, and its number is used markedRepeatCount times.
 	markedReadCount   = 64
 	markedRepeatCount = 16
@@ -39,11 +40,11 @@ func (c *Client) sendBatches(buildBatch func(member int) []transport.Message) {
 }
 
 // sendFrames passes buildFrame ascending even numbers, which do not mark a frame as bulk.
-func (c *Client) sendFrames(round uint64, buildFrame func(member int, number uint64) *wire.ReadFrame) {
-	c.sendBatches(func(member int) (batch []transport.Message) {
+func (c *Client) sendFrames(round uint64, buildFrame func(number uint64) *wire.ReadFrame) {
+	c.sendBatches(func(int) (batch []transport.Message) {
 		for index := range uint64(rawFrameCount) {
 			number := 2 * (round*rawFrameCount + index)
-			frame := buildFrame(member, number)
+			frame := buildFrame(number)
 			frame.IncludesResults = true
 			batch = append(batch, &wire.ClientMessage{RequestId: number, Body: &wire.ClientMessage_Read{Read: frame}})
 		}
@@ -55,36 +56,20 @@ func (c *Client) encodeGet() []byte {
 	return wire.AppendPacked(nil, &wire.Read{Query: &wire.Query{Kind: &wire.Query_Get{Get: &wire.GetQuery{Key: c.ReadKey}}}})
 }
 
-// addTickets has relayMember pass the frame to the other members (R8).
-func (c *Client) addTickets(frame *wire.ReadFrame, relayMember int) *wire.ReadFrame {
-	readsDigest := frame.ComputeReadsDigest()
-	for member, conn := range c.conns {
-		if member != relayMember {
-			key := channel.Exporter(conn.GetExporterValue()).DeriveRelayKey()
-			ticket := wire.RelayTicket{Member: uint8(member), ConnectionID: key.ConnectionID, MAC: key.ComputeTicketMAC(frame.Number, readsDigest)}
-			frame.Tickets = ticket.Append(frame.Tickets)
-		}
-	}
-	return frame
-}
-
 func (c *Client) sendSmallFrames(round uint64) {
 	read := c.encodeGet()
-	c.sendFrames(round, func(_ int, number uint64) *wire.ReadFrame { return &wire.ReadFrame{Number: number, Reads: read} })
+	c.sendFrames(round, func(number uint64) *wire.ReadFrame { return &wire.ReadFrame{Number: number, Reads: read} })
 }
 
-// sendMarkedFrames claims the classes that have more weight than new reads. Each frame is a key check with
-// tickets, and is then repeated, alternately with the same reads and with fewer.
+// sendMarkedFrames claims the classes that have more weight than new reads. Each frame is a key check,
+// and is then repeated, alternately with the same reads and with fewer.
 func (c *Client) sendMarkedFrames(round uint64) {
 	read := c.encodeGet()
 	reads := bytes.Repeat(read, markedReadCount)
-	c.sendFrames(round, func(member int, number uint64) *wire.ReadFrame {
+	c.sendFrames(round, func(number uint64) *wire.ReadFrame {
 		repeatIndex := number / 2 % markedRepeatCount
 		frame := &wire.ReadFrame{Number: number - 2*repeatIndex, Reads: reads, IsKeyCheck: true}
-		if repeatIndex == 0 {
-			return c.addTickets(frame, member)
-		}
-		if repeatIndex%2 == 0 {
+		if repeatIndex > 0 && repeatIndex%2 == 0 {
 			frame.Reads = reads[len(read):]
 		}
 		return frame
@@ -93,10 +78,10 @@ func (c *Client) sendMarkedFrames(round uint64) {
 
 // sendUnmarkedLists relies on key names that start with hexadecimal digits.
 func (c *Client) sendUnmarkedLists(round uint64) {
-	c.sendFrames(round, func(member int, number uint64) *wire.ReadFrame {
+	c.sendFrames(round, func(number uint64) *wire.ReadFrame {
 		list := &wire.ListQuery{Prefix: c.ListedNamespace + "/", IsRecursive: true, After: fmt.Sprintf("%s/%04x", c.ListedNamespace, mathrand.IntN(1<<16))}
 		read := wire.AppendPacked(nil, &wire.Read{Query: &wire.Query{Kind: &wire.Query_List{List: list}}})
-		return c.addTickets(&wire.ReadFrame{Number: number, Reads: read, IsKeyCheck: number%4 == 0}, member)
+		return &wire.ReadFrame{Number: number, Reads: read, IsKeyCheck: number%4 == 0}
 	})
 }
 
@@ -131,10 +116,10 @@ func (c *Client) sendInvalidWrites(round uint64) {
 }
 
 // sendControlMessages sends one kind per client, so that the costly ones do not slow the cheap ones: pings,
-// statuses, session proofs, undecodable messages or the transport's empty frames.
+// statuses, session proofs, undecodable messages or probes.
 func (c *Client) sendControlMessages(uint64) {
 	c.sendBatches(func(member int) []transport.Message {
-		message, count := transport.Message(transport.Encoded(nil)), rawFrameCount
+		var message transport.Message
 		switch c.Index % 5 {
 		case 0:
 			message = &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}
@@ -145,9 +130,10 @@ func (c *Client) sendControlMessages(uint64) {
 		case 3:
 			message = transport.Encoded{0xff}
 		default:
-			count *= 64
+			_ = c.conns[member].SendProbes(rawProbeCount) // The flood continues on the other channels.
+			return nil
 		}
-		return slices.Repeat([]transport.Message{message}, count)
+		return slices.Repeat([]transport.Message{message}, rawFrameCount)
 	})
 }
 

@@ -36,6 +36,11 @@ func (c *answerCache) getFirstAnswer(query *wire.Query, current *wire.ReadAnswer
 	return current
 }
 
+// ReadCached must not bypass the mode.
+func (n *wrappedNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	return n.Read(reader, query, sequence, includesResult)
+}
+
 // Read derives each false answer from the true one alone, so that Byzantine replicas agree with each
 // other. A false answer states the true epoch and executed sequence number.
 func (n *wrappedNode) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {

@@ -60,10 +60,10 @@ func Provision(definition *workload.Workload, directory string, hosts []string, 
 
 // Run performs a whole run on this machine. It has the contract of runner.Run. errorOutput receives the progress.
 func Run(ctx context.Context, options runner.Options, launcher heptadtarget.Launcher, errorOutput io.Writer) (*report.Report, error) {
-	hasOtherMethod := options.ClosedLoopWorkerCount > 0 || options.IsCapacitySearch || launcher.HasDirectReads
+	hasOtherMethod := options.ClosedLoopWorkerCount > 0 || options.IsCapacitySearch
 	hasOtherOutput := options.HistoryPath != "" || options.ProfilePath != ""
 	if hasOtherMethod || hasOtherOutput {
-		return nil, errors.New("a fleet excludes --closed-loop, --search-capacity, --direct-reads, --history and --cpu-profile")
+		return nil, errors.New("a fleet excludes --closed-loop, --search-capacity, --history and --cpu-profile")
 	}
 	if options.Share.IsSet() || launcher.ClusterDirectory != "" {
 		return nil, errors.New("on separate machines, run a fleet with `heptad-harness fleet serve`")

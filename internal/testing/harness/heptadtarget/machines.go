@@ -45,7 +45,7 @@ func (l *Launcher) attachCluster(ctx context.Context, environment runner.Environ
 	if environment.Workload.NewProcessPeriod > 0 {
 		return nil, errors.New("new_process_period requires one machine")
 	}
-	attached := &system{Environment: environment, hasDirectReads: l.HasDirectReads, handshakeCounts: map[incarnation]uint64{}}
+	attached := &system{Environment: environment, handshakeCounts: map[incarnation]uint64{}}
 	var err error
 	if attached.cluster, err = devcluster.Attach(attached.buildClusterOptions(l.ClusterDirectory, ""), 0); err != nil {
 		return nil, err

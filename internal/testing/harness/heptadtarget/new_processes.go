@@ -61,7 +61,7 @@ func (s *system) getSecret(ctx context.Context, session int, key string) (client
 		Issuer: jwtIssuer, Audience: jwt.Audience{jwtAudience}, Expiry: jwt.NewNumericDate(time.Now().Add(time.Hour)),
 		Subject: fmt.Sprint(s.newProcesses.startedCount.Add(1)),
 	}
-	host, err := client.New(s.operators[0].GetClient().GetTrust(), client.Options{HasDirectReads: s.hasDirectReads})
+	host, err := client.New(s.operators[0].GetClient().GetTrust(), client.Options{})
 	if err != nil {
 		return client.Secret{}, err
 	}

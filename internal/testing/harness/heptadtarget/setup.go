@@ -47,7 +47,7 @@ func (s *system) Prepare(ctx context.Context, namespaces []string) error {
 		return err
 	}
 	for range *s.Workload.HostCount {
-		host, err := client.New(s.operators[0].GetClient().GetTrust(), client.Options{HasDirectReads: s.hasDirectReads, ReplicaAddresses: s.getHostAddresses(len(s.hosts))})
+		host, err := client.New(s.operators[0].GetClient().GetTrust(), client.Options{ReplicaAddresses: s.getHostAddresses(len(s.hosts))})
 		if err != nil {
 			return err
 		}

@@ -35,8 +35,6 @@ type Launcher struct {
 	Binary string
 	// ClusterDirectory, if not empty, is a copy of the directory that Provision created.
 	ClusterDirectory string
-	// HasDirectReads sets the option of that name on every host.
-	HasDirectReads bool
 }
 
 // DialFromReplica opens a TCP connection in the network namespace of a replica.
@@ -44,7 +42,6 @@ type DialFromReplica func(ctx context.Context, replica int, address string) (net
 
 type system struct {
 	runner.Environment
-	hasDirectReads     bool
 	cluster            *devcluster.Cluster
 	proxy              *proxy.Process // Nil unless a fault needs it.
 	operators          []*client.Session
@@ -81,7 +78,7 @@ func (l *Launcher) Start(ctx context.Context, environment runner.Environment) (r
 	if err != nil {
 		return nil, err
 	}
-	started := &system{Environment: environment, hasDirectReads: l.HasDirectReads, handshakeCounts: map[incarnation]uint64{}}
+	started := &system{Environment: environment, handshakeCounts: map[incarnation]uint64{}}
 	started.cluster, err = devcluster.Open(started.buildClusterOptions(filepath.Join(environment.Directory, "cluster"), binary))
 	if err != nil {
 		return nil, err

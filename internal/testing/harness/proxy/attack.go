@@ -102,7 +102,7 @@ func (f *activeFault) dialAsImpostor(victim int) {
 
 // offerBinding opens a peer connection with a binding, and waits until the replica closes it.
 func (f *activeFault) offerBinding(receiver int, kind string, buildBinding func(*transport.Conn) *wire.Binding) {
-	conn, err := f.dialMember(transport.PeerProtocol, receiver)
+	conn, err := f.dialMember(receiver)
 	if err != nil {
 		return
 	}
@@ -129,7 +129,7 @@ func (f *activeFault) serveAsTwin(link Link, tcp net.Conn) {
 	}
 	defer conn.Close()
 	if link.IsHost {
-		f.serveHost(link.Destination, conn)
+		f.serveAsGateway(link, conn)
 	} else {
 		f.twins[link].receiveMessages(conn)
 	}

@@ -36,8 +36,11 @@ type linkAddresses map[Link]string
 
 func (a linkAddresses) redirectReplicas(cluster *devcluster.Cluster) error {
 	for member, company := range cluster.Companies {
-		addresses := a.getDialAddresses(cluster, Link{Source: member})
-		if err := company.EditReplicaConfig(func(replica *config.Replica) { replica.DialAddresses = addresses }); err != nil {
+		err := company.EditReplicaConfig(func(replica *config.Replica) {
+			replica.DialAddresses = a.getDialAddresses(cluster, Link{Source: member})
+			replica.GatewayDialAddresses = a.getDialAddresses(cluster, Link{Source: member, IsGateway: true})
+		})
+		if err != nil {
 			return err
 		}
 	}
@@ -53,7 +56,7 @@ func listLinks(memberCount int, faults []Fault) []Link {
 	for destination := range memberCount {
 		for member := range memberCount {
 			if member != destination {
-				links = append(links, Link{Source: member, Destination: destination})
+				links = append(links, Link{Source: member, Destination: destination}, Link{Source: member, IsGateway: true, Destination: destination})
 			}
 		}
 		for host := range hostCount {

@@ -17,7 +17,7 @@ type Fault struct {
 	// Mode is one of workload.PartitionModes or workload.ProxyModes.
 	Mode    string
 	Targets []int
-	// HostCount extends the fault to the links of the first HostCount client hosts.
+	// HostCount extends the fault to the links of the first HostCount client hosts, and to those of the embedded gateways.
 	HostCount int
 }
 
@@ -36,6 +36,9 @@ func (f Fault) isTarget(member int) bool { return slices.Contains(f.Targets, mem
 func (f Fault) Includes(link Link) bool {
 	if link.IsHost {
 		return link.Source < f.HostCount && (f.isEclipse() || f.isTarget(link.Destination))
+	}
+	if link.IsGateway && (f.HostCount == 0 || f.UsesKeys()) { // An eclipsed host must not leave through an eclipsed replica.
+		return f.HostCount > 0 && f.isEclipse() && f.isTarget(link.Source)
 	}
 	return f.isTarget(link.Source) || f.isTarget(link.Destination)
 }
@@ -160,6 +163,8 @@ func (f *activeFault) selectEclipseTreatment(link Link) treatment {
 	switch {
 	case fromVictim && toVictim && f.Mode == workload.ModeEclipseGroup:
 		return forwardBytes
+	case link.IsGateway:
+		return cutLink
 	case fromVictim && f.isByzantine(link.Destination):
 		return serveAsTwin
 	case fromVictim:

@@ -2,16 +2,19 @@ package proxy
 
 import (
 	"crypto/rand"
-	"slices"
+	"crypto/tls"
+	mathrand "math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/testing/channeltest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -33,18 +36,48 @@ const (
 type hostTwin struct {
 	fault  *activeFault
 	member int
-	host   *transport.Conn
+	host   *channeltest.Conn
 
 	mutex      sync.Mutex
 	staleEpoch *membership.Epoch // The eclipsed replica's; nil until its first answer.
 	boundKey   *certifiedKey
 	sentEpoch  wire.Digest
-	// tickets holds, by request ID, those of the frames that the twin was asked to relay.
-	tickets map[uint64][]byte
 }
 
-func (f *activeFault) serveHost(member int, host *transport.Conn) {
-	replica, err := f.dialMember(transport.ClientProtocol, f.Targets[0])
+// serveAsGateway is a Byzantine member's embedded gateway. It answers for the Byzantine members as their twins,
+// and tries to pass for each correct member that the host cannot reach otherwise.
+func (f *activeFault) serveAsGateway(link Link, conn *transport.Conn) {
+	gateway := &channeltest.Gateway{ServeChannel: f.serveHost, GetCertificate: func(member int) *tls.Certificate {
+		key := f.identities[member].channel
+		if !f.isByzantine(member) {
+			f.countEffect("forged_handshake")
+			key = f.selectImpostorChannel(member)
+		}
+		return transport.NewCertificate(key.privateKey, key.Chain)
+	}}
+	// The host gets a channel to the true member, which never hears it. Without a quorum of channels it would send the twins no request.
+	gateway.InterceptHandshake = func(member int, pipe *gatewaynet.Pipe) bool {
+		if f.isByzantine(member) || mathrand.IntN(2) == 0 {
+			return false
+		}
+		f.countEffect("forwarded_handshake")
+		go channeltest.ForwardHandshake(pipe, f.genesis.Epoch.Members[member].ClientAddress, f.genesis.Epoch.MemberList, member)
+		return true
+	}
+	for link.Destination = range f.identities {
+		if f.selectTreatment(link) != forwardBytes {
+			gateway.Reachable.Add(link.Destination)
+		}
+	}
+	gateway.ServeHost(f.ctx, conn)
+}
+
+func (f *activeFault) serveHost(member int, host *channeltest.Conn) {
+	if !f.isByzantine(member) {
+		f.countEffect("accepted_forged_handshake")
+		return
+	}
+	replica, err := channeltest.Dial(f.ctx, f.genesis.Epoch.Members[f.Targets[0]].ClientAddress, f.genesis.Epoch.MemberList, f.Targets[0])
 	if err != nil {
 		return
 	}
@@ -54,7 +87,7 @@ func (f *activeFault) serveHost(member int, host *transport.Conn) {
 	if replica.Send(&wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}}) != nil {
 		return
 	}
-	t := &hostTwin{fault: f, member: member, host: host, tickets: map[uint64][]byte{}}
+	t := &hostTwin{fault: f, member: member, host: host}
 	go t.relayAnswers(replica)
 	for err == nil {
 		var message wire.ClientMessage
@@ -65,7 +98,7 @@ func (f *activeFault) serveHost(member int, host *transport.Conn) {
 		case *wire.ClientMessage_Ping:
 			err = host.Send(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_Pong{Pong: true}})
 		case *wire.ClientMessage_Read:
-			if err = t.rewriteFrame(message.RequestId, body.Read); err == nil {
+			if err = rewriteFrame(body.Read); err == nil {
 				err = replica.Send(&message)
 			}
 		case *wire.ClientMessage_Write:
@@ -74,8 +107,8 @@ func (f *activeFault) serveHost(member int, host *transport.Conn) {
 	}
 }
 
-// rewriteFrame makes the host's frame a direct one of the twin's own session.
-func (t *hostTwin) rewriteFrame(requestID uint64, frame *wire.ReadFrame) error {
+// rewriteFrame makes the host's frame one of the twin's own session.
+func rewriteFrame(frame *wire.ReadFrame) error {
 	reads, err := wire.SplitPacked(nil, frame.Reads)
 	if err != nil {
 		return err
@@ -92,13 +125,10 @@ func (t *hostTwin) rewriteFrame(requestID uint64, frame *wire.ReadFrame) error {
 		}
 		frame.Reads = wire.AppendPacked(frame.Reads, &read)
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.tickets[requestID], frame.Tickets = frame.Tickets, nil
 	return nil
 }
 
-func receiveMessage(conn *transport.Conn, message interface{ UnmarshalVT([]byte) error }) error {
+func receiveMessage(conn *channeltest.Conn, message interface{ UnmarshalVT([]byte) error }) error {
 	frame, err := conn.ReadFrame()
 	if err != nil {
 		return err
@@ -106,7 +136,7 @@ func receiveMessage(conn *transport.Conn, message interface{ UnmarshalVT([]byte)
 	return message.UnmarshalVT(frame)
 }
 
-func (t *hostTwin) relayAnswers(replica *transport.Conn) {
+func (t *hostTwin) relayAnswers(replica *channeltest.Conn) {
 	defer t.host.Close()
 	for {
 		var message wire.ReplicaMessage
@@ -120,12 +150,11 @@ func (t *hostTwin) relayAnswers(replica *transport.Conn) {
 		case *wire.ReplicaMessage_ReadReply:
 			t.sendAnswers(&message, body.ReadReply)
 		}
-		delete(t.tickets, message.RequestId)
 		t.mutex.Unlock()
 	}
 }
 
-// sendAnswers requires t.mutex, and the eclipsed replica's reply to a direct frame.
+// sendAnswers requires t.mutex, and the eclipsed replica's reply.
 func (t *hostTwin) sendAnswers(message *wire.ReplicaMessage, reply *wire.ReadReply) {
 	key := t.findStaleKey()
 	if key == nil {
@@ -143,14 +172,6 @@ func (t *hostTwin) sendAnswers(message *wire.ReplicaMessage, reply *wire.ReadRep
 		defer t.offerForeignBinding() // It ends the connection, so it follows the answer.
 	default:
 		kind = staleAnswer
-	}
-	// As a relay it also speaks for each ticket's member, with the only MAC of that member's key that it has.
-	for encoded := range slices.Chunk(t.tickets[message.RequestId], wire.RelayTicketSize) {
-		ticket := wire.DecodeRelayTicket(encoded)
-		reply.Answers = append(reply.Answers, &wire.FrameAnswer{
-			Member: uint32(ticket.Member), EpochDigest: answer.EpochDigest, Sequence: answer.Sequence, Selection: answer.Selection,
-			Statements: answer.Statements, Mac: ticket.MAC[:],
-		})
 	}
 	t.sendBoundReply(kind, key, epoch, message)
 }

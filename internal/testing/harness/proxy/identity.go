@@ -109,37 +109,28 @@ func (f *activeFault) findInactiveKey(member int, epochNumber uint64) *certified
 	return f.identities[member].signing
 }
 
-func (f *activeFault) signBinding(conn *transport.Conn, channel, signing *certifiedKey) *wire.Binding {
+func (f *activeFault) signBinding(conn interface{ GetExporterValue() []byte }, channel, signing *certifiedKey) *wire.Binding {
 	return membership.SignBinding(f.genesis.ClusterID, conn.GetExporterValue(), channel.Credential, signing.Credential)
 }
 
-func getTransportOptions(protocol transport.Protocol) transport.Options {
-	if protocol == transport.PeerProtocol {
-		return transport.Options{MaxFrameBytes: wire.MaxPeerMessageBytes, MaxBulkBytes: wire.MaxPeerMessageBytes, KeepaliveInterval: 200 * time.Millisecond}
-	}
-	return transport.Options{MaxFrameBytes: max(wire.MaxClientMessageBytes, wire.MaxReplicaMessageBytes)}
-}
+var peerOptions = transport.Options{MaxFrameBytes: wire.MaxPeerMessageBytes, MaxBulkBytes: wire.MaxPeerMessageBytes, KeepaliveInterval: 200 * time.Millisecond}
 
 // acceptLink completes the TLS handshake of a link's source with key.
 func (f *activeFault) acceptLink(link Link, tcp net.Conn, key *certifiedKey) (*transport.Conn, error) {
 	protocol := transport.PeerProtocol
 	if link.IsHost {
-		protocol = transport.ClientProtocol
+		protocol = transport.GatewayProtocol
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, handshakeTimeout)
 	defer cancel()
 	tlsConfig := transport.NewServerConfig(protocol, func() *tls.Certificate { return transport.NewCertificate(key.privateKey, key.Chain) })
-	return transport.Accept(ctx, tcp, tlsConfig, transport.NewHandshakeLimiter(1), getTransportOptions(protocol))
+	return transport.Accept(ctx, tcp, tlsConfig, transport.NewHandshakeLimiter(1), peerOptions)
 }
 
-// dialMember connects to a replica at its address in the member list.
-func (f *activeFault) dialMember(protocol transport.Protocol, member int) (*transport.Conn, error) {
+// dialMember connects to a replica at its peer address in the member list.
+func (f *activeFault) dialMember(member int) (*transport.Conn, error) {
 	members := f.genesis.Epoch.MemberList
-	address := members.Members[member].ClientAddress
-	if protocol == transport.PeerProtocol {
-		address = members.Members[member].PeerAddress
-	}
 	ctx, cancel := context.WithTimeout(f.ctx, handshakeTimeout)
 	defer cancel()
-	return transport.Dial(ctx, address, transport.NewClientConfig(protocol, members, member), getTransportOptions(protocol))
+	return transport.Dial(ctx, members.Members[member].PeerAddress, transport.NewClientConfig(transport.PeerProtocol, members, member), peerOptions)
 }

@@ -82,7 +82,7 @@ func StartNetwork(ctx context.Context, cluster *devcluster.Cluster, roundTrip ti
 			return nil, err
 		}
 		addresses[link] = started.listener.Addr().String()
-		if !link.IsHost {
+		if !link.IsHost && !link.IsGateway {
 			network.peerRelays = append(network.peerRelays, started)
 		}
 	}

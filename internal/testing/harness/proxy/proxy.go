@@ -16,13 +16,15 @@ import (
 // Link is the connection that one replica or client host dials to one replica.
 type Link struct {
 	// Source is a member index, or a host index if IsHost is set.
-	Source      int
-	IsHost      bool
+	Source int
+	IsHost bool
+	// IsGateway marks the link of the gateway that member Source embeds.
+	IsGateway   bool
 	Destination int
 }
 
 func (l Link) getDestinationAddress(members *membership.MemberList) string {
-	if l.IsHost {
+	if l.IsHost || l.IsGateway {
 		return members.Members[l.Destination].ClientAddress
 	}
 	return members.Members[l.Destination].PeerAddress

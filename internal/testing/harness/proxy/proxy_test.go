@@ -18,8 +18,8 @@ import (
 func TestOnlyAffectedLinksPassThroughProxy(t *testing.T) {
 	require.Empty(t, listLinks(7, nil))
 	require.Len(t, listLinks(7, []Fault{{Mode: workload.ModeDrop, Targets: []int{3}}}), 12)
-	require.Len(t, listLinks(7, []Fault{{Mode: workload.ModeDrop, Targets: []int{3}, HostCount: 2}}), 12+2)
-	require.Len(t, listLinks(7, []Fault{{Mode: workload.ModeEclipse, Targets: []int{3}, HostCount: 2}}), 12+14)
+	require.Len(t, listLinks(7, []Fault{{Mode: workload.ModeDrop, Targets: []int{3}, HostCount: 2}}), 12+12+2)
+	require.Len(t, listLinks(7, []Fault{{Mode: workload.ModeEclipse, Targets: []int{3}, HostCount: 2}}), 12+6+14)
 }
 
 func TestPartitionCutsOnlyItsDirection(t *testing.T) {

@@ -3,8 +3,6 @@ package proxy
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
-	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -21,7 +19,6 @@ const (
 	maxDropInterval = 500 * time.Millisecond
 	dialTimeout     = time.Second
 	// The header of a TLS record ends with its length, in two bytes.
-	recordHeaderBytes = 5
 )
 
 // rule is a link's current treatment, and the fault that counts its effects.
@@ -37,7 +34,6 @@ type relay struct {
 	destinationAddress string
 	outbound           route
 	rule               atomic.Pointer[rule]
-	impostorCount      atomic.Int64
 
 	mutex       sync.Mutex
 	connections map[*relayedConn]struct{}
@@ -107,11 +103,7 @@ func (r *relay) serveConnection(ctx context.Context, conn *relayedConn) {
 	case serveAsTwin:
 		initial.fault.serveAsTwin(r.link, conn.source)
 	case serveAsImpostor:
-		if r.link.IsHost && r.impostorCount.Add(1)%2 == 0 {
-			r.forwardHandshake(ctx, conn, initial.fault)
-		} else {
-			initial.fault.serveAsImpostor(r.link, conn.source)
-		}
+		initial.fault.serveAsImpostor(r.link, conn.source)
 	case cutLink:
 		r.copySegments(conn, conn.source, nil)
 	default:
@@ -125,25 +117,6 @@ func (r *relay) serveConnection(ctx context.Context, conn *relayedConn) {
 			_ = conn.source.Close()
 		}()
 		r.copySegments(conn, conn.source, destination)
-	}
-}
-
-// forwardHandshake passes on only the ClientHello, which is one TLS record. The host then has a connection to the
-// true member, which never hears it. Without a quorum of connections it would send the twins no request.
-func (r *relay) forwardHandshake(ctx context.Context, conn *relayedConn, fault *activeFault) {
-	destination, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", r.destinationAddress)
-	if err != nil {
-		return
-	}
-	defer destination.Close()
-	go func() { _, _ = io.Copy(conn.source, destination) }()
-	hello, header := io.TeeReader(conn.source, destination), make([]byte, recordHeaderBytes)
-	if _, err := io.ReadFull(hello, header); err != nil {
-		return
-	}
-	if _, err := io.CopyN(io.Discard, hello, int64(binary.BigEndian.Uint16(header[recordHeaderBytes-2:]))); err == nil {
-		fault.countEffect("forwarded_handshake")
-		r.copySegments(conn, conn.source, nil)
 	}
 }
 

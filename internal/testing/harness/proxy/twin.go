@@ -38,7 +38,7 @@ type twin struct {
 
 // runConnection keeps one bound connection to the victim until it fails.
 func (t *twin) runConnection() {
-	conn, err := t.fault.dialMember(transport.PeerProtocol, t.victim)
+	conn, err := t.fault.dialMember(t.victim)
 	if err != nil {
 		return
 	}

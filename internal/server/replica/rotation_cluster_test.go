@@ -8,11 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/rivenmoor/heptad/client"
 )
 
-func TestR8ClusterRelaysReadsAcrossRotations(t *testing.T) {
+func TestReadsAreCurrentAcrossRotations(t *testing.T) {
 	c := startCluster(t, 3*time.Second)
 	c.requireRoundTrip("0")
 	var savedVersion atomic.Uint64
@@ -39,16 +37,5 @@ func TestR8ClusterRelaysReadsAcrossRotations(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	require.NoError(t, readers.Wait())
-	require.Zero(t, c.session.GetClient().GetStatistics().ForgedRelayedAnswerCount)
-
-	status, err := c.session.GetStatus(c.ctx)
-	require.NoError(t, err)
-	sumCounter := func(members []client.MemberStatus, name string) (sum uint64) {
-		for _, member := range members {
-			sum += member.Counters[name]
-		}
-		return sum
-	}
-	require.Positive(t, sumCounter(status.Members, "relay.answered_reads"))
-	require.Zero(t, sumCounter(status.Members, "rejected.R8"))
+	require.Zero(t, c.session.GetClient().GetStatistics().ForgedRecordCount)
 }

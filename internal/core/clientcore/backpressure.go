@@ -1,0 +1,150 @@
+package clientcore
+
+import (
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// A request waits, and is refused only for its caller's deadline or for memory (L2). The replicas' queueing delay
+// limits the length of frames, so a backlog waits in its host, where it costs the cluster nothing.
+const (
+	// targetQueueDelay is how long frames may wait for the replicas' workers before hosts shorten them.
+	targetQueueDelay = 100 * time.Millisecond
+	// A lane is overloaded while its arrivals have exceeded its completions by a quarter in each of the last
+	// overloadSampleCount samples. A sample ends with a frame, and takes at least loadSampleInterval.
+	overloadSampleCount = 3
+	loadSampleInterval  = 200 * time.Millisecond
+	// A deferred request is refused once it has used its caller's timeout divided by deferralTimeoutDivisor.
+	deferralTimeoutDivisor = 3
+	// maxDeferredCount bounds the deferred requests of a lane, each of which holds its caller's goroutine.
+	maxDeferredCount = 8192
+)
+
+// A balance adds arrivalWeight for each operation that starts, and departureWeight for each that is served. So it
+// is positive if the arrivals are a quarter more.
+const (
+	arrivalWeight   = 4
+	departureWeight = -5
+)
+
+// laneLoad compares what arrives in a lane with what the lane serves.
+type laneLoad struct {
+	sampleTime time.Time
+	// balance is that of the current sample, and excessSampleCount the number of consecutive positive ones before it.
+	balance, excessSampleCount int
+	// sessionBalances count from the start of the overload, and are nil without one.
+	sessionBalances map[*Session]int
+}
+
+func (l *laneLoad) isOverloaded() bool { return l.sessionBalances != nil }
+
+func (l *laneLoad) addToSession(session *Session, weight int) {
+	if l.isOverloaded() {
+		l.sessionBalances[session] += weight
+	}
+}
+
+func (l *laneLoad) recordFrame(now time.Time, operationCount int) {
+	l.balance += operationCount * departureWeight
+	if now.Sub(l.sampleTime) < loadSampleInterval {
+		return
+	}
+	next := laneLoad{sampleTime: now}
+	if l.balance > 0 {
+		next.excessSampleCount, next.sessionBalances = l.excessSampleCount+1, l.sessionBalances
+	}
+	if next.excessSampleCount == overloadSampleCount {
+		next.sessionBalances = map[*Session]int{}
+	}
+	*l = next
+}
+
+// queueDelays holds the queueing delay that each member has reported for one frame.
+type queueDelays []time.Duration
+
+func (d *queueDelays) recordReply(member int, reply *wire.ReplicaMessage) {
+	if delay := time.Duration(reply.GetQueueDelayMs()) * time.Millisecond; delay > 0 {
+		*d = append(*d, make(queueDelays, max(0, member+1-len(*d)))...)
+		(*d)[member] = max((*d)[member], delay)
+	}
+}
+
+// findCorrectDelay returns the longest delay that a correct member has reached.
+func (d queueDelays) findCorrectDelay(faultCount int) time.Duration {
+	if len(d) <= faultCount {
+		return 0
+	}
+	return slices.Sorted(slices.Values(d))[len(d)-1-faultCount]
+}
+
+// recordFrame takes a frame that has completed operationCount operations.
+func (h *Host) recordFrame(current *lane, sendTime time.Time, operationCount int, delays queueDelays) {
+	current.frameDuration = h.now.Sub(sendTime)
+	// A write takes up to four round trips.
+	current.isCongested, current.isBlocked, current.isProbing = current.frameDuration > 4*h.roundTrip+congestionDelay, false, false
+	h.budget.recordSuccess()
+	current.load.recordFrame(h.now, operationCount)
+	queueDelay := delays.findCorrectDelay(h.members.GetFaultCount())
+	// If all hosts scale their frames by this ratio, the replicas' queues reach the target.
+	scaledLength := int(min(wire.MaxFrameLength, 1+time.Duration(operationCount)*targetQueueDelay/max(1, queueDelay)))
+	if queueDelay > targetQueueDelay || scaledLength > current.maxFrameLength {
+		current.maxFrameLength = scaledLength
+	}
+	if queueDelay < congestionDelay/2 && !current.load.isOverloaded() {
+		current.resumeDeferred(1 + operationCount - current.queuedCount)
+	}
+}
+
+// hasMissedFrame reports a request that may be refused, and for which the lane's last frame had no space.
+func (o *Operation) hasMissedFrame() bool {
+	return o.isRefusable && o.startTime.Before(o.lane.sendTime) && (o.write == nil || !o.write.WasSent())
+}
+
+// isServing reports that the lane's frames follow each other as they did before. An outage is no overload.
+func (h *Host) isServing(current *lane) bool {
+	return !current.isProbing && h.now.Sub(current.sendTime) <= 2*current.frameDuration+loadSampleInterval
+}
+
+// cannotMeetDeadline reports a request of a backlog whose answer would come too late, and so only delay others.
+func (h *Host) cannotMeetDeadline(o *Operation) bool {
+	remainingTime := o.CallerDeadline.Sub(h.now)
+	return !o.CallerDeadline.IsZero() && h.isServing(o.lane) && o.hasMissedFrame() && remainingTime < min(o.lane.frameDuration, h.now.Sub(o.startTime)/deferralTimeoutDivisor)
+}
+
+// shouldDefer reports a late request of a session that overloads its lane.
+// Serving it first would make every later one late too.
+func (h *Host) shouldDefer(o *Operation) bool {
+	return o.lane.load.sessionBalances[o.session] > 0 && !o.wasDeferred && o.hasMissedFrame() && h.now.Sub(o.startTime) > targetQueueDelay
+}
+
+func (o *Operation) deferOperation() {
+	o.leaveQueue()
+	o.wasDeferred, o.lane.deferred = true, append(o.lane.deferred, o)
+}
+
+func (l *lane) takeDeferred() *Operation {
+	oldest := l.deferred[0]
+	l.deferred[0], l.deferred = nil, l.deferred[1:]
+	return oldest
+}
+
+// resumeDeferred queues up to maxCount of the oldest deferred requests again.
+func (l *lane) resumeDeferred(maxCount int) {
+	for targetCount := l.queuedCount + maxCount; len(l.deferred) > 0 && l.queuedCount < targetCount; {
+		l.takeDeferred().returnToQueue()
+	}
+}
+
+// refuseDeferred refuses the deferred requests that have no time or space left.
+func (h *Host) refuseDeferred(current *lane) {
+	for len(current.deferred) > 0 {
+		oldest := current.deferred[0]
+		refusalTime := oldest.startTime.Add(oldest.CallerDeadline.Sub(oldest.startTime) / deferralTimeoutDivisor)
+		if !oldest.isDone && len(current.deferred) <= maxDeferredCount && (oldest.CallerDeadline.IsZero() || !h.isDue(refusalTime)) {
+			break
+		}
+		h.completeOperation(current.takeDeferred(), ErrOverloaded)
+	}
+}
