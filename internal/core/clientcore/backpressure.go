@@ -82,15 +82,19 @@ func (d queueDelays) findCorrectDelay(faultCount int) time.Duration {
 // recordFrame takes a frame that has completed operationCount operations.
 func (h *Host) recordFrame(current *lane, sendTime time.Time, operationCount int, delays queueDelays) {
 	current.frameDuration = h.now.Sub(sendTime)
-	// A write takes up to four round trips.
-	current.isCongested, current.isBlocked, current.isProbing = current.frameDuration > 4*h.roundTrip+congestionDelay, false, false
+	excessDuration := current.frameDuration - 4*h.roundTrip // A write takes up to four round trips.
+	current.isCongested, current.isBlocked, current.isProbing = excessDuration > congestionDelay, false, false
 	h.budget.recordSuccess()
 	current.load.recordFrame(h.now, operationCount)
 	queueDelay := delays.findCorrectDelay(h.members.GetFaultCount())
+	// Replicas that lack CPU time also have queues before their workers, in sockets and in consensus.
+	if queueDelay > 0 && current.load.excessSampleCount > 1 {
+		queueDelay = max(queueDelay, excessDuration)
+	}
 	// If all hosts scale their frames by this ratio, the replicas' queues reach the target.
 	scaledLength := int(min(wire.MaxFrameLength, 1+time.Duration(operationCount)*targetQueueDelay/max(1, queueDelay)))
 	if queueDelay > targetQueueDelay || scaledLength > current.maxFrameLength {
-		current.maxFrameLength = scaledLength
+		current.maxFrameLength = min(scaledLength, 2*current.maxFrameLength) // One frame may have met an empty queue by chance.
 	}
 	if queueDelay < congestionDelay/2 && !current.load.isOverloaded() {
 		current.resumeDeferred(1 + operationCount - current.queuedCount)
@@ -104,7 +108,7 @@ func (o *Operation) hasMissedFrame() bool {
 
 // isServing reports that the lane's frames follow each other as they did before. An outage is no overload.
 func (h *Host) isServing(current *lane) bool {
-	return !current.isProbing && h.now.Sub(current.sendTime) <= 2*current.frameDuration+loadSampleInterval
+	return !current.isProbing && h.now.Sub(current.sendTime) <= 2*current.frameDuration+minFrameLifetime
 }
 
 // cannotMeetDeadline reports a request of a backlog whose answer would come too late, and so only delay others.

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,10 +61,17 @@ func offerLoad(t *testing.T, s *Simulation, ratePerSecond int, duration time.Dur
 
 func TestOverloadEndsWithSurge(t *testing.T) {
 	t.Parallel()
+	for gatewayCount := range 2 {
+		t.Run(fmt.Sprint("gateway_count=", gatewayCount), func(t *testing.T) { requireOverloadEndsWithSurge(t, gatewayCount) })
+	}
+}
+
+func requireOverloadEndsWithSurge(t *testing.T, gatewayCount int) {
+	t.Parallel()
 	const memberCount, quorumSize, hostCount = 4, 3, 16
 	options := DefaultOptions(memberCount)
 	options.ClientCount, options.SessionCount, options.CheckpointIntervalBlocks = hostCount, 1, 1024
-	options.NetworkLatency = 250 * time.Microsecond
+	options.NetworkLatency, options.Gateways.SeparateCount = 250*time.Microsecond, gatewayCount
 	options.CPUCosts = CPUCosts{Message: 50 * time.Microsecond, Read: 100 * time.Microsecond, Write: 100 * time.Microsecond}
 	s := startClusterWithOptions(t, options)
 	// Saturation is the rate at which the reads and writes alone take all of the front ends' time. Messages make it unreachable.

@@ -49,6 +49,10 @@ func (n checkedNode) Read(reader *membership.Identity, query *wire.Query, sequen
 	return answer, err
 }
 
+func (n checkedNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	return n.Read(reader, query, sequence, includesResult)
+}
+
 func (p *process) openFrontend() {
 	s := p.simulation
 	resumptionKey, err := channel.DeriveResumptionKey(s.genesis.ClusterID, p.company.Operator.PrivateKey)
