@@ -151,6 +151,9 @@ func (s *Session) readNamespace(ctx context.Context, namespace string) (*wire.Na
 }
 
 func (t *Trust) checkNamespaceAndPrincipal(namespace, principal string) error {
+	if isInnerScope(namespace) {
+		return fmt.Errorf("%w: %q, expected company/namespace, because a block covers a whole namespace", ErrInvalid, namespace)
+	}
 	if _, err := operation.ParseNamespace(namespace); err != nil {
 		return newInvalidError(err)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -56,6 +57,26 @@ func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeo
 	return runForScopes(ctx, scopes, func(ctx context.Context, scope string) error {
 		return (&reencryption{session: s, scope: scope, batchTimeout: batchTimeout, retries: retries}).saveValues(ctx)
 	})
+}
+
+// reencryptUndeleted follows a saved transaction. A value that was deleted when its scope was created is still under an
+// outer data key. A failure leaves it so, which only the scope's grantees notice.
+func (s *Session) reencryptUndeleted(ctx context.Context, steps []*wire.Operation, results []*wire.OperationResult) {
+	keysByScope := map[string][]string{}
+	for index, result := range results[:min(len(results), len(steps))] {
+		if key := steps[index].GetUndelete().GetKey(); result.PendingScopeLength != 0 {
+			scope := operation.GetDataKeyScope(key, "", result.PendingScopeLength)
+			keysByScope[scope] = append(keysByScope[scope], key)
+		}
+	}
+	for scope, keys := range keysByScope {
+		slices.Sort(keys)
+		pending := &reencryption{session: s, scope: scope, retries: connpool.NewRetryGate()}
+		if err := pending.saveKeys(ctx, slices.Compact(keys)); err != nil {
+			s.client.logger.Warn("the grantees of the scope cannot read an undeleted value until the owner repeats a grant",
+				"scope", scope, "error", err)
+		}
+	}
 }
 
 // runForScopes calls run concurrently, and returns the first error.

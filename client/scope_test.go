@@ -223,3 +223,22 @@ func FuzzNormalizeScope(f *testing.F) {
 		require.Equal(t, normalized, repeated)
 	})
 }
+
+func TestValueThatIsUndeletedAfterFirstGrant(t *testing.T) {
+	c := startCluster(t)
+	owner, grantee := c.openOperator(0), c.openWorkload(1)
+	byOwner, byGrantee := testScope+"a", testScope+"b"
+	c.putNames(owner, byOwner, byGrantee)
+	c.requireWritten(owner.Commit(c.ctx, client.NewDelete(byOwner), client.NewDelete(byGrantee)))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+	c.requireWritten(owner.Undelete(c.ctx, byOwner))
+	c.requireWritten(grantee.Undelete(c.ctx, byGrantee))
+
+	snapshot, err := grantee.ReadSnapshot(c.ctx, testScope, client.SnapshotOptions{})
+	require.ErrorIs(t, err, client.ErrDataKey)
+	require.NotErrorIs(t, err, client.ErrDenied)
+	require.Equal(t, []string{byGrantee}, snapshot.UnreadableKeys)
+	require.Equal(t, byOwner, string(snapshot.Secrets[byOwner].Value))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+	c.requireNames(grantee, byGrantee)
+}

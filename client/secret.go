@@ -135,7 +135,8 @@ func (s *Session) Delete(ctx context.Context, key string, versions ...uint64) (W
 	return s.Commit(ctx, NewDelete(key, versions...))
 }
 
-// Undelete restores deleted or expired versions of key, by default the current one.
+// Undelete restores deleted or expired versions of key, by default the current one. If that predates the first grant on
+// its prefix or key, Undelete then saves it as a new version, which that grant covers.
 func (s *Session) Undelete(ctx context.Context, key string, versions ...uint64) (WriteResult, error) {
 	return s.Commit(ctx, NewUndelete(key, versions...))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
@@ -83,6 +84,7 @@ func (r *snapshotRound) buildSnapshot(ctx context.Context) (Snapshot, error) {
 		}
 	}
 	r.decryptResults(ctx, results)
+	r.convertOuterDenials(ctx, results)
 	var firstErr error
 	for _, result := range results {
 		switch {
@@ -95,6 +97,23 @@ func (r *snapshotRound) buildSnapshot(ctx context.Context) (Snapshot, error) {
 		}
 	}
 	return snapshot, firstErr
+}
+
+// convertOuterDenials makes ErrDataKey of the issuer's denials if the session can still read the prefix. They then concern
+// only values under the data key of a scope outside its grant (S6).
+func (r *snapshotRead) convertOuterDenials(ctx context.Context, results []*encryptedResult) {
+	canReadPrefix := sync.OnceValue(func() bool {
+		ctx, cancel := applyOptionalTimeout(ctx, r.options.RequestTimeout)
+		defer cancel()
+		permissions, _ := r.session.GetPermissions(ctx, r.prefix) // After an error, the denial stands.
+		return permissions&PermissionRead != 0
+	})
+	for _, result := range results {
+		isOuter := len(result.getDataKeyName().Namespace)+1 < len(r.prefix)
+		if isOuter && errors.Is(result.Err, ErrDenied) && canReadPrefix() {
+			result.Err = fmt.Errorf("%s: %w: the value predates the grant, which its owner must repeat", result.Key, ErrDataKey)
+		}
+	}
 }
 
 // decryptResults outlasts the debt of the snapshot's multi-gets, because the data keys' commitments need the rate too.

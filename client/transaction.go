@@ -96,6 +96,8 @@ func (s *Session) commitOperations(ctx context.Context, operations []Operation, 
 			result.BaseVersion, result.IsUnchanged = step.BaseVersion, len(operations) == 1 && step.IsUnchanged
 		}
 		result.Version = result.Versions[0]
+		transaction.endFetches(s.client.dataKeys)
+		s.reencryptUndeleted(ctx, transaction.message.Operations, recorded.Operations)
 		return result, nil
 	})
 }

@@ -71,8 +71,9 @@ running. --timeout applies to each request.`,
 	command.Flags().DurationVar(&supervisor.MaxRestartDelay, "restart-jitter", 5*time.Second, "delay each restart by a random time of up to `DURATION`")
 	checkVariableFlags := addVariableFlags(command, &environment.VariableOptions)
 	command.Flags().BoolVar(&environment.AllowsOverride, "override", false, "let a key replace any inherited variable, even PATH")
+	keyName := addKeyFlag(command)
 	newClientCommand(command, func(call *invocation) error {
-		store, err := call.parseStore()
+		store, err := call.parseReadStore(*keyName)
 		if err != nil {
 			return err
 		}

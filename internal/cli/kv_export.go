@@ -29,6 +29,7 @@ After an error, nothing is printed. --timeout applies to each request.`,
 	format := addFormatFlag(command, "the output's format (default env, or json with --json)")
 	var options secretfile.VariableOptions
 	checkVariableFlags := addVariableFlags(command, &options)
+	keyName := addKeyFlag(command)
 	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		if call.isJSON && format.Format == secretfile.FormatEnv {
 			return newUsageError("--json and --format env exclude each other")
@@ -40,7 +41,7 @@ After an error, nothing is printed. --timeout applies to each request.`,
 		if err := checkVariableFlags(); err != nil && !isJSON {
 			return err
 		}
-		store, err := call.parseStore()
+		store, err := call.parseReadStore(*keyName)
 		if err != nil {
 			return err
 		}

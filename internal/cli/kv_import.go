@@ -35,6 +35,23 @@ func (i *invocation) parseStore() (importexport.Store, error) {
 	return importexport.Store{Prefix: prefix, Timeout: i.timeout}, nil
 }
 
+func addKeyFlag(command *cobra.Command) *string {
+	return command.Flags().String("key", "", "read only the key `NAME` under PREFIX, which needs a grant on that key alone")
+}
+
+// parseReadStore is parseStore for a command with the flag of addKeyFlag.
+func (i *invocation) parseReadStore(keyName string) (importexport.Store, error) {
+	store, err := i.parseStore()
+	if err != nil || !i.command.Flags().Changed("key") {
+		return store, err
+	}
+	if _, err := operation.ParseKey(store.Prefix + keyName); err != nil {
+		return store, newUsageError("--key: %w", err)
+	}
+	store.KeyName = keyName
+	return store, nil
+}
+
 // formatFlag is the value of --format.
 type formatFlag struct{ secretfile.Format }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
 
 const spiffePrefix = "spiffe://"
@@ -206,6 +207,13 @@ func applyTotalTimeout(update func(*client.Session, context.Context, string, str
 	}
 }
 
+func addMissingGrantHint(err error, scope, grantee string) error {
+	if _, parseErr := operation.ParseNamespace(scope); parseErr == nil {
+		return addHint(err, "`heptad namespace show %s` lists the grants and blocks.", quoteForShell(scope))
+	}
+	return addHint(err, "`heptad access list --grantee %s` lists its grants. A prefix ends with a slash.", quoteForShell(grantee))
+}
+
 // newAccessCommand makes command apply update to the namespace and grantee in its arguments.
 func newAccessCommand(update accessUpdate, effect string, command *cobra.Command) *cobra.Command {
 	command.Args = cobra.ExactArgs(2)
@@ -217,7 +225,7 @@ func newAccessCommand(update accessUpdate, effect string, command *cobra.Command
 		}
 		result, err := update(session, call.command.Context(), call.arguments[0], grantee, call.timeout)
 		if errors.Is(err, client.ErrNotFound) {
-			return addHint(err, "`heptad namespace show %s` lists the grants and blocks.", quoteForShell(call.arguments[0]))
+			return addMissingGrantHint(err, call.arguments[0], call.arguments[1])
 		}
 		if err != nil {
 			return err

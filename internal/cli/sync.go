@@ -29,8 +29,9 @@ removed. --timeout applies to each request.`,
 	isOnce := command.Flags().Bool("once", false, "exit when the files are current")
 	mode := command.Flags().String("mode", "", "octal `MODE` of the files (default 0600, or 0640 with --group)")
 	group := command.Flags().String("group", "", "`GROUP` of the files and of new directories, as a name or a number")
+	keyName := addKeyFlag(command)
 	return newClientCommand(command, func(call *invocation) error {
-		store, err := call.parseStore()
+		store, err := call.parseReadStore(*keyName)
 		if err != nil {
 			return err
 		}

@@ -171,8 +171,13 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 			result.IsUnchanged = false
 		}
 	}
-	if !result.IsUnchanged {
-		e.saveKey(key)
+	if result.IsUnchanged {
+		return wire.Code_CODE_OK
+	}
+	e.saveKey(key)
+	current, scopeLength := key.record.Current, access.chain.getScopeLength()
+	if kind == wire.ChangeKind_CHANGE_KIND_UNDELETE && hasValue(current) && current.Metadata.ScopeLength < scopeLength {
+		result.PendingScopeLength = scopeLength
 	}
 	return wire.Code_CODE_OK
 }

@@ -94,6 +94,21 @@ func TestPurgeBucketsAreBoundedByQuota(t *testing.T) {
 	require.Less(t, f.countRecords(tablePurge), minPurgeQuota/computeRecordBytes(testNamespace))
 }
 
+func TestRecordsOfDeletedNamespacesAreBoundedByQuota(t *testing.T) {
+	const batchSize = 100
+	f := newGovernanceFixture(t, 4)
+	f.setMaxBytes(minPurgeQuota)
+	for first, code := 0, wire.Code_CODE_OK; code != wire.Code_CODE_QUOTA_EXCEEDED; first += batchSize {
+		require.Equal(t, first, f.countRecords(tablePurge))
+		require.Less(t, first, minPurgeQuota/computeRecordBytes(""))
+		f.advanceTime(time.Second)
+		code = f.executeBlock(f.signTransaction(f.owner, buildOperations(2*batchSize, func(index int) *wire.Operation {
+			namespace := fmt.Sprint("org1/", first+index/2)
+			return []*wire.Operation{buildCreateNamespace(namespace), buildDeleteScope(namespace)}[index%2]
+		})...))[0].Code
+	}
+}
+
 // Known issue: an export verifies only against the anchor at its end, however old that is.
 func TestAuditAnchorsAreBoundedByStorageQuota(t *testing.T) {
 	f := newGovernanceFixture(t, 4)

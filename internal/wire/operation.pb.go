@@ -2013,11 +2013,13 @@ type OperationResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Key operations: the key's current version afterwards. InstallDataKey: the new data key version.
 	// Namespace operations: the access version. Suspend, Approve: the number of approvals.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	IsUnchanged   bool   `protobuf:"varint,2,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"` // A delete, undelete, destroy or purge found nothing to change.
-	BaseVersion   uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // Of the key of a saved put, from rules revision 2.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version     uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	IsUnchanged bool   `protobuf:"varint,2,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"` // A delete, undelete, destroy or purge found nothing to change.
+	BaseVersion uint64 `protobuf:"varint,3,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"` // Of the key of a saved put, from rules revision 2.
+	// Unless 0, an undelete has left the key's current value under the data key of a scope outside this one (S6).
+	PendingScopeLength uint32 `protobuf:"varint,100,opt,name=pending_scope_length,json=pendingScopeLength,proto3" json:"pending_scope_length,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OperationResult) Reset() {
@@ -2067,6 +2069,13 @@ func (x *OperationResult) GetIsUnchanged() bool {
 func (x *OperationResult) GetBaseVersion() uint64 {
 	if x != nil {
 		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *OperationResult) GetPendingScopeLength() uint32 {
+	if x != nil {
+		return x.PendingScopeLength
 	}
 	return 0
 }
@@ -2608,11 +2617,12 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"SpendToken\x12\x19\n" +
 	"\btoken_id\x18\x01 \x01(\fR\atokenId\x12\x1d\n" +
 	"\n" +
-	"key_digest\x18\x02 \x01(\fR\tkeyDigest\"q\n" +
+	"key_digest\x18\x02 \x01(\fR\tkeyDigest\"\xa3\x01\n" +
 	"\x0fOperationResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
 	"\fis_unchanged\x18\x02 \x01(\bR\visUnchanged\x12!\n" +
-	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\"\xa3\x03\n" +
+	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x120\n" +
+	"\x14pending_scope_length\x18d \x01(\rR\x12pendingScopeLength\"\xa3\x03\n" +
 	"\x11MembershipCommand\x12;\n" +
 	"\finstall_keys\x18\x01 \x01(\v2\x16.heptad.v1.InstallKeysH\x00R\vinstallKeys\x125\n" +
 	"\n" +

@@ -771,6 +771,7 @@ func (m *OperationResult) CloneVT() *OperationResult {
 	r.Version = m.Version
 	r.IsUnchanged = m.IsUnchanged
 	r.BaseVersion = m.BaseVersion
+	r.PendingScopeLength = m.PendingScopeLength
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2210,6 +2211,9 @@ func (this *OperationResult) EqualVT(that *OperationResult) bool {
 		return false
 	}
 	if this.BaseVersion != that.BaseVersion {
+		return false
+	}
+	if this.PendingScopeLength != that.PendingScopeLength {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4310,6 +4314,13 @@ func (m *OperationResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PendingScopeLength != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingScopeLength))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.BaseVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
 		i--
@@ -5492,6 +5503,9 @@ func (m *OperationResult) SizeVT() (n int) {
 	}
 	if m.BaseVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	}
+	if m.PendingScopeLength != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingScopeLength))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9832,6 +9846,25 @@ func (m *OperationResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingScopeLength", wireType)
+			}
+			m.PendingScopeLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingScopeLength |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14861,6 +14894,25 @@ func (m *OperationResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BaseVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingScopeLength", wireType)
+			}
+			m.PendingScopeLength = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingScopeLength |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

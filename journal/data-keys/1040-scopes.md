@@ -66,9 +66,13 @@ The review scans the scopes' records. At 0.14 s, an index by grantee is not wort
   denial recurred with the block's last change. A denial now also covers the last unblock.
 - The digest cache's answer omitted `NextExpiryNs`, because no cached value expires. A cached value's grant can.
 - Operators lost their backups in a first draft: the company scope has no record before its first grant. An existing fault test caught that.
+- A value that was deleted before the first grant and undeleted after it was first only documented as unreadable. A model tester showed that it ended the grantee's `sync` of the whole prefix.
+  The undelete's result now tells the client to save the value again, and a snapshot reports any remaining one as unreadable.
+- The same tester found that the grantee of one key could use neither `exec` nor `sync`, which list a prefix. They now take `--key`. Falling back to the key after a denial would have made a command's
+  meaning depend on who runs it.
 
 ## Limits
 
 - A transaction with several puts in a namespace with scopes takes a second round trip for its key checks.
-- A value that is undeleted after the first grant stays under the outer key until it is put again.
+- A value that the grantee itself undeletes after the first grant stays under the outer key until it is put again.
 - The simulator has no restore. The property test and `TestRestoreKeepsAdministratorsWithdrawalsOnScopes` cover restores.

@@ -93,7 +93,7 @@ func (f *serialFollower) stop() {
 
 func followWatch(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
 	startContext, cancel := context.WithTimeout(ctx, store.Timeout)
-	watcher, err := store.Session.Watch(startContext, store.Prefix, client.WatchOptions{})
+	watcher, err := store.Session.Watch(startContext, store.Prefix+store.KeyName, client.WatchOptions{})
 	cancel()
 	if err != nil {
 		return err

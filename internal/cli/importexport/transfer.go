@@ -34,6 +34,8 @@ type Store struct {
 	Session *client.Session
 	// Prefix ends with a slash.
 	Prefix string
+	// KeyName, if not empty, restricts snapshots and watches to this one key, relative to Prefix.
+	KeyName string
 	// Timeout bounds each request, since the duration of a whole transfer is unknown.
 	Timeout time.Duration
 }
@@ -97,12 +99,32 @@ func (i *Importer) readBatch(ctx context.Context, keys []string) ([]client.GetRe
 
 // ReadSnapshot is Session.ReadSnapshot, whose values it also returns as entries in byte order.
 func (s Store) ReadSnapshot(ctx context.Context, fromSequence uint64) (client.Snapshot, []secretfile.Entry, error) {
-	snapshot, err := s.Session.ReadSnapshot(ctx, s.Prefix, client.SnapshotOptions{FromSequence: fromSequence, RequestTimeout: s.Timeout})
+	snapshot, err := s.readSelectedKeys(ctx, fromSequence)
 	entries := make([]secretfile.Entry, 0, len(snapshot.Secrets))
 	for _, key := range slices.Sorted(maps.Keys(snapshot.Secrets)) {
 		entries = append(entries, secretfile.Entry{Name: strings.TrimPrefix(key, s.Prefix), Value: snapshot.Secrets[key].Value})
 	}
 	return snapshot, entries, err
+}
+
+func (s Store) readSelectedKeys(ctx context.Context, fromSequence uint64) (client.Snapshot, error) {
+	if s.KeyName == "" {
+		return s.Session.ReadSnapshot(ctx, s.Prefix, client.SnapshotOptions{FromSequence: fromSequence, RequestTimeout: s.Timeout})
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
+	defer cancel()
+	key := s.Prefix + s.KeyName
+	secret, err := s.Session.Get(ctx, key)
+	snapshot := client.Snapshot{Sequence: secret.LastChange}
+	switch {
+	case err == nil:
+		snapshot.Secrets = map[string]client.Secret{key: secret}
+	case errors.Is(err, client.ErrDataKey):
+		snapshot.UnreadableKeys = []string{key}
+	case errors.Is(err, client.ErrNotFound):
+		snapshot.RemovedKeys, err = []string{key}, nil
+	}
+	return snapshot, err
 }
 
 // ReadAll returns every key that has a value at one point of the log, in byte order.

@@ -33,6 +33,7 @@ func TestCommands(t *testing.T) {
 		for name, test := range map[string]func(*testing.T){
 			"ImportAndExport": f.testImportAndExport, "JSONNumbers": f.testJSONNumbers, "InterruptedImport": f.testInterruptedImport,
 			"LargeValues": f.testLargeValues, "VaultImport": f.testVaultImport, "Exec": f.testExec, "ExecRestart": f.testExecRestart,
+			"OneKey": f.testGranteeOfOneKeyFollowsIt, "RollbackUnderPrefixGrant": f.testRollbackSkipsVersionsBeforeGrant,
 			"OnePoint": f.testOnePoint, "Fields": f.testFields, "TerminalOutput": f.testTerminalOutput,
 			"Completion": f.testCompletion, "CertificateReplacement": f.testCertificateReplacement,
 			"ReimportKeepsOtherVersions": f.testReimportKeepsOtherVersions, "ImportedExpiry": f.testImportedExpiry, "VaultImportAtLimits": f.testVaultImportAtLimits,

@@ -1,0 +1,39 @@
+package delivery
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+)
+
+func (f *fixture) testGranteeOfOneKeyFollowsIt(t *testing.T) {
+	const namespace = "org1/one-key"
+	f.requireStatus(t, 0, "namespace", "create", namespace)
+	f.putValue(t, namespace+"/TOKEN", "one")
+	f.requireStatus(t, 0, "namespace", "grant", namespace+"/TOKEN", "org2")
+	server := f.startProcess(t, "exec", namespace, "--config", f.Companies[1].ClientConfigPath, "--key", "TOKEN", "--variable", "TOKEN",
+		"--restart", "--restart-jitter", "10ms", "--", "sh", "-c", serverScript)
+	server.waitForOutput(t, "started one.", 1)
+	f.putValue(t, namespace+"/TOKEN", "two")
+	server.waitForOutput(t, "started two.", 1)
+	server.requireExitAfterSignal(t, syscall.SIGTERM, 42)
+}
+
+func (f *fixture) testRollbackSkipsVersionsBeforeGrant(t *testing.T) {
+	const namespace, prefix = "org1/narrow", "org1/narrow/pay/"
+	f.requireStatus(t, 0, "namespace", "create", namespace)
+	f.putValue(t, prefix+"earlier", "value")
+	secret, err := f.OpenSession(0).Get(endtoend.NewContext(t), prefix+"earlier")
+	require.NoError(t, err)
+	f.requireStatus(t, 0, "namespace", "grant", prefix, "org2", "--permission", "read-write")
+	f.putValue(t, prefix+"later", "value")
+
+	output := f.requireStatus(t, 1, "kv", "rollback", prefix, "--at", secret.CreatedAt.Format(time.RFC3339Nano), "--delete-new",
+		"--config", f.Companies[1].ClientConfigPath)
+	require.Contains(t, output, "skip "+prefix+"earlier: version 1 is denied")
+	f.requireValues(t, prefix, map[string]string{"earlier": "value"})
+}
