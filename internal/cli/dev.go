@@ -35,7 +35,7 @@ Try these in another terminal:
   heptad kv get %[1]s
   heptad kv put org1/default/database-password hunter2 --receipt %[4]s/receipt.json
   heptad receipt verify %[4]s/receipt.json
-  heptad namespace grant org1/default org2
+  heptad namespace grant org1/default/database-password org2
   heptad kv get org1/default/database-password --config %[4]s/org2/client.toml
   heptad member revoke org3
 

@@ -34,6 +34,6 @@ func (f *fixture) testRollbackSkipsVersionsBeforeGrant(t *testing.T) {
 
 	output := f.requireStatus(t, 1, "kv", "rollback", prefix, "--at", secret.CreatedAt.Format(time.RFC3339Nano), "--delete-new",
 		"--config", f.Companies[1].ClientConfigPath)
-	require.Contains(t, output, "skip "+prefix+"earlier: version 1 is denied")
+	require.Contains(t, output, "skip "+prefix+"earlier: your grants do not cover version 1")
 	f.requireValues(t, prefix, map[string]string{"earlier": "value"})
 }

@@ -25,7 +25,8 @@ cat leaf.pem server.pem ca.pem leaf.key > nested.pem
 
 // testExternalAuthority runs the commands of the documented recipe.
 func testExternalAuthority(c *cluster) {
-	const key = "org1/default/key"
+	const key = "org1/default/billing/key"
+	c.RequireCommand(0, "kv", "put", key, "value")
 	t, directory := c.t, c.t.TempDir()
 	runScript := func(script string, environment ...string) {
 		command := exec.CommandContext(t.Context(), "sh", "-ec", script)
