@@ -39,7 +39,7 @@ func TestWipedReplicaDoesNotVoteWithItsOldKeys(t *testing.T) {
 	require.NoError(t, s.RunFor(time.Second))
 	restoreEmptyDisk()
 	require.Empty(t, getAppendedRecords(s, 0))
-	// The peers restart too, so none can show the replica a vote that it has forgotten (C3).
+	// The peers restart too, so they can show the replica only the votes that their disks hold (C3).
 	for member := 1; member < 4; member++ {
 		s.Crash(member)
 		s.Start(member)

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,24 +38,42 @@ func runGo(t *testing.T, extraFlag string, arguments ...string) (string, error) 
 	return string(output), err
 }
 
+func (d detector) runTest(t *testing.T, extraFlag string) (string, error) {
+	return runGo(t, extraFlag, "test", "-count=1", "-v", "-failfast", "-vet=off",
+		"-run", "^"+d.testName+"$", "./"+d.packagePath)
+}
+
+func (d detector) requireKill(t *testing.T, overlayFlag string) {
+	output, _ := d.runTest(t, overlayFlag)
+	require.NotContains(t, output, "[build failed]", "the mutant does not compile")
+	require.Contains(t, output, "--- FAIL: "+d.testName, "the mutant survived")
+	violation := regexp.MustCompile("(?s)" + d.expectedOutput + `[^\n]*`).FindString(output)
+	require.NotEmpty(t, violation, "%s failed for another reason than %q:\n%s", d.testName, d.expectedOutput, output)
+	t.Logf("killed by %s: %.400s", d.testName, strings.Join(strings.Fields(violation), " "))
+}
+
+// With -short, this omits the runs without a mutation, which `make test` includes, and the detectors that start
+// processes, whose result depends on the machine's load.
 func TestMutantsAreKilled(t *testing.T) {
+	startsProcesses := func(d detector) bool { return d.packagePath == harnessPackage }
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) {
+			detectors := slices.Clone(mutation.detectors)
+			if testing.Short() {
+				detectors = slices.DeleteFunc(detectors, startsProcesses)
+			}
+			require.NotEmpty(t, detectors)
+			if !slices.ContainsFunc(detectors, startsProcesses) {
+				t.Parallel()
+			}
 			overlayFlag := writeOverlay(t, mutation)
-			output, err := runGo(t, overlayFlag, "build", "-o", os.DevNull, "./cmd/heptad")
-			require.NoError(t, err, "the mutant does not compile:\n%s", output)
-
-			for _, detector := range mutation.detectors {
-				arguments := []string{"test", "-count=1", "-v", "-vet=off", "-run", "^" + detector.testName + "$", "./" + detector.packagePath}
-				output, err = runGo(t, "", arguments...)
-				require.NoError(t, err, "%s fails without the mutation:\n%s", detector.testName, output)
-				require.Contains(t, output, "--- PASS: "+detector.testName)
-
-				output, _ = runGo(t, overlayFlag, arguments...)
-				require.Contains(t, output, "--- FAIL: "+detector.testName, "the mutant survived")
-				violation := regexp.MustCompile("(?s)" + detector.expectedOutput + `[^\n]*`).FindString(output)
-				require.NotEmpty(t, violation, "%s failed for another reason than %q:\n%s", detector.testName, detector.expectedOutput, output)
-				t.Logf("killed by %s: %.400s", detector.testName, strings.Join(strings.Fields(violation), " "))
+			for _, detector := range detectors {
+				if !testing.Short() {
+					output, err := detector.runTest(t, "")
+					require.NoError(t, err, "%s fails without the mutation:\n%s", detector.testName, output)
+					require.Contains(t, output, "--- PASS: "+detector.testName)
+				}
+				detector.requireKill(t, overlayFlag)
 			}
 		})
 	}

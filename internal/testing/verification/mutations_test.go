@@ -103,7 +103,7 @@ var protocolMutations = []mutation{
 	{
 		name:      "new_block_with_original_rules_prepared",
 		edits:     []edit{{"internal/core/consensus/prepare.go", "if block.Rules != rules.Current {", "if false {"}},
-		detectors: []detector{{simulatorPackage, "TestVariedProposalsStopNoCorrectReplica", "it has the original rules"}},
+		detectors: []detector{{simulatorPackage, "TestVariedProposalsStopNoCorrectReplica", "its rules revision is below"}},
 	},
 	{
 		name:      "removed_outcome_forgotten",
@@ -163,8 +163,12 @@ var protocolMutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestExecutedWriteThatIsOrderedAgainHasNoEffect", "exactly_once at .*P3 violated"}},
 	},
 	{
-		name:      "wiped_replica_votes_at_once",
-		edits:     []edit{{"internal/core/node/recovery.go", "startRecovery(rule, reason string) {", "startRecovery(rule, reason string) {\nreturn"}},
+		name: "wiped_replica_votes_at_once",
+		edits: []edit{
+			{"internal/core/node/recovery.go", "startRecovery(rule, reason string) {", "startRecovery(rule, reason string) {\nreturn"},
+			// Peers keep its votes across their restarts, and showing one would stop its votes too (C3).
+			{"internal/core/node/recovery.go", "if keyID == nil || n.isDistrusted(keyID) {", "if true {"},
+		},
 		detectors: []detector{{simulatorPackage, "TestWipedReplicaDoesNotVoteWithItsOldKeys", "C5 violated"}},
 	},
 }

@@ -47,7 +47,7 @@ var requestPathMutations = []mutation{
 	},
 	{
 		name:      "frame_used_without_limit",
-		edits:     []edit{{"internal/core/frontend/frame.go", " && record.useCount < wire.MaxFrameUseCount", ""}},
+		edits:     []edit{{"internal/core/frontend/frame.go", "hasUse = record.useCount < wire.MaxFrameUseCount &&", "hasUse ="}},
 		detectors: []detector{{simulatorPackage, "TestR5RevokedReaderCannotReuseFloorOfEarlierFrame", "R5 violated: a frame has no limit"}},
 	},
 	{
