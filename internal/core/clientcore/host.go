@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -273,6 +274,5 @@ func (h *Host) recordRoundTrip(l *link, sample time.Duration) {
 			roundTrips = append(roundTrips, other.roundTrip)
 		}
 	}
-	slices.Sort(roundTrips)
-	h.roundTrip = roundTrips[min(h.members.GetQuorumSize(), len(roundTrips))-1]
+	h.roundTrip = orderstat.SelectKthLowest(roundTrips, min(h.members.GetQuorumSize(), len(roundTrips)))
 }

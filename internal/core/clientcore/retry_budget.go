@@ -2,6 +2,8 @@ package clientcore
 
 import (
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/tokenbucket"
 )
 
 const (
@@ -14,12 +16,11 @@ const (
 // retryBudget pays for every repeated read, resent write and new attempt, so that
 // failures cannot multiply a host's messages. Time refills it too, so service resumes after any outage (P4).
 type retryBudget struct {
-	// fullTime is when the budget will be full again.
-	fullTime time.Time
+	tokenbucket.Bucket
 }
 
 func (b *retryBudget) recordSuccess() {
-	b.fullTime = b.fullTime.Add(-retryInterval / successesPerRetry)
+	b.RefundCost(retryInterval / successesPerRetry)
 }
 
 // takeRetry schedules a deadline if the budget is spent. Only an urgent retry may use its second half.
@@ -28,12 +29,9 @@ func (h *Host) takeRetry(isUrgent bool) bool {
 	if !isUrgent {
 		maxDebt /= 2
 	}
-	if h.budget.fullTime.Before(h.now) {
-		h.budget.fullTime = h.now
-	}
-	if !h.isDue(h.budget.fullTime.Add(-maxDebt)) {
+	if !h.isDue(h.now.Add(h.budget.GetDebt(h.now) - maxDebt)) {
 		return false
 	}
-	h.budget.fullTime = h.budget.fullTime.Add(retryInterval)
+	h.budget.ChargeCost(h.now, retryInterval)
 	return true
 }

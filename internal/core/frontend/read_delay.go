@@ -68,7 +68,7 @@ func (c *Connection) chargePacedMessage(budget *timeBudget, duration time.Durati
 	if c.pacing.allowance.GetDelay(now) <= 0 {
 		c.pacing.allowance.RecordEvent(now)
 	} else if budget.isExhausted(now) {
-		c.extendReadDelay(budget.fullTime.Add(-budgetWindow))
+		c.extendReadDelay(now.Add(budget.GetDebt(now) - budgetWindow))
 	}
 }
 

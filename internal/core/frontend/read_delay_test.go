@@ -100,6 +100,6 @@ func TestPingBeforeFirstSessionIsChargedToAnonymousAccount(t *testing.T) {
 	client.queueMessage(client.buildOpenSession(1, f.Companies[0].Operator))
 	require.True(t, f.server.RunNextJob(&Worker{}, f.now))
 	require.False(t, f.server.RunNextJob(lateWorker, f.now))
-	require.Zero(t, client.connection.account.pacedTime.fullTime)
-	require.NotZero(t, f.server.accounts.anonymous.pacedTime.fullTime)
+	require.Zero(t, client.connection.account.pacedTime.Bucket)
+	require.NotZero(t, f.server.accounts.anonymous.pacedTime.Bucket)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -86,8 +87,8 @@ func (s *Selector) RecordLatency(now time.Time, member int, sample time.Duration
 			latencies = append(latencies, latency)
 		}
 	}
-	if slices.Sort(latencies); len(latencies) > 0 {
-		s.median = latencies[len(latencies)/2]
+	if len(latencies) > 0 {
+		s.median = orderstat.SelectMedian(latencies)
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/retry"
 )
 
 // ErrScheduleExhausted reports a closed loop that ended early. Its requests are still returned.
@@ -18,7 +20,7 @@ var ErrScheduleExhausted = errors.New("the closed loop sent all scheduled reques
 // that it sent. Their intended times become their send times, so latencies exclude queueing.
 func (g *Generator) RunClosedLoop(ctx context.Context, requests []Request, start time.Time, workerCount int) ([]Request, error) {
 	defer g.finishObservations()
-	sleepWithContext(ctx, time.Until(start))
+	retry.SleepFor(ctx, time.Until(start))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deadlines := deadlineCache{parent: ctx}
@@ -36,7 +38,7 @@ func (g *Generator) RunClosedLoop(ctx context.Context, requests []Request, start
 				_, err := g.sendScheduledRequest(deadlines.getContext(index, start.Add(now+requestTimeout)), request, g.operations)
 				request.IntendedTime, request.SendTime, request.EndTime, request.IsAnswered = now, now, time.Since(start), err == nil
 				if request.IsRefused = errors.Is(err, ErrRefused); request.IsRefused {
-					sleepWithContext(ctx, refusalBackoff)
+					retry.SleepFor(ctx, refusalBackoff)
 				}
 			}
 		})

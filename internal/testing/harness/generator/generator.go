@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
@@ -125,20 +126,10 @@ func (g *Generator) countError(err error) {
 	count.(*atomic.Int64).Add(1)
 }
 
-// sleepWithContext returns false if ctx ends before duration has passed.
-func sleepWithContext(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
-}
-
 // retryRefusals repeats send until it returns no ErrRefused, or ctx ends.
 func retryRefusals(ctx context.Context, send func() error) error {
 	for {
-		if err := send(); !errors.Is(err, ErrRefused) || !sleepWithContext(ctx, refusalBackoff) {
+		if err := send(); !errors.Is(err, ErrRefused) || !retry.SleepFor(ctx, refusalBackoff) {
 			return err
 		}
 	}

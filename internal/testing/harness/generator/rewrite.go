@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
 )
 
@@ -32,7 +33,7 @@ func (g *Generator) GetRewrite() Rewrite { return g.rewrite }
 // rewriteKeys sends nothing after the end of the phases.
 func (g *Generator) rewriteKeys(ctx context.Context, start time.Time) Rewrite {
 	operations := g.operations[g.firstRewriteOperation:][:g.definition.KeyCount]
-	sleepWithContext(ctx, time.Until(start))
+	retry.SleepFor(ctx, time.Until(start))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deadlines, end := deadlineCache{parent: ctx}, start.Add(g.definition.GetDuration())

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
 	"github.com/rivenmoor/heptad/internal/testing/harness/progress"
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
@@ -168,7 +169,7 @@ func (g *Generator) runWatcher(ctx, running context.Context, watcher Watcher, wa
 		if err != nil && ctx.Err() == nil {
 			g.countError(err)
 			isEnded = errors.Is(err, ErrWatchEnded)
-			sleepWithContext(ctx, refusalBackoff)
+			retry.SleepFor(ctx, refusalBackoff)
 		}
 		if len(received) > 0 {
 			deliveries = append(deliveries, history.Operation{
@@ -196,7 +197,7 @@ func (g *Generator) runWatcher(ctx, running context.Context, watcher Watcher, wa
 // returns at the end of the last.
 func (g *Generator) applyPhaseSettings(ctx context.Context, log *progress.Log, start time.Time) error {
 	for index := range len(g.definition.Phases) + 1 {
-		if !sleepWithContext(ctx, time.Until(start)) {
+		if !retry.SleepFor(ctx, time.Until(start)) {
 			return ctx.Err()
 		}
 		if index == len(g.definition.Phases) {
