@@ -147,6 +147,7 @@ type Write struct {
 	client         *client
 	transaction    *wire.Transaction
 	deadline       time.Time
+	startTime      time.Time
 	startSequence  uint64
 	recordedResult []byte // From the ledger.
 	onDone         func()
@@ -172,6 +173,7 @@ func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, c
 		transaction:   transaction,
 		deadline:      s.GetTime().Add(timeout),
 		startSequence: s.model.observedSequence,
+		startTime:     s.GetTime(),
 	}
 	for s.writesByDeadline[write.deadline.UnixNano()] != nil {
 		write.deadline = write.deadline.Add(time.Nanosecond)
@@ -229,7 +231,7 @@ func (s *Simulation) finishWrite(write *Write) {
 		s.statistics.WriteCount++
 		s.checkReceipt(write)
 	} else if write.deadline.Sub(s.GetTime()) > longDeadline/2 {
-		s.checkClientError(write.client, write.name, write.core.Err)
+		s.checkClientError(write.client, write.name, write.startTime, write.core.Err)
 	}
 	s.tracef("%s ends code=%s sequence=%d error=%v", write.name, write.Result.GetCode(), write.Result.GetSequence(), write.core.Err)
 	if write.onDone != nil {
@@ -247,6 +249,7 @@ type Read struct {
 	client        *client
 	query         *wire.Query
 	startSequence uint64
+	startTime     time.Time
 	onDone        func()
 	isUnmodeled   bool // As in Write.
 }
@@ -275,6 +278,7 @@ func (s *Simulation) newRead(sender *client, query *wire.Query) *Read {
 
 // submitRead takes isExempt as clientcore.Host.StartRead does.
 func (s *Simulation) submitRead(read *Read, isExempt bool) {
+	read.startTime = s.GetTime()
 	read.core = &clientcore.Read{Operation: clientcore.Operation{Owner: read}, Message: wire.Read{Query: read.query}}
 	read.client.host.StartRead(s.GetTime(), drawElement(s.random, read.client.sessions...), read.core, isExempt)
 }
@@ -285,7 +289,7 @@ func (s *Simulation) finishRead(read *Read) {
 		if errors.Is(err, clientcore.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {
 			return
 		}
-		s.checkClientError(read.client, read.name, err)
+		s.checkClientError(read.client, read.name, read.startTime, err)
 		s.scheduleAfter(readRetryInterval, func() {
 			s.submitRead(read, true)
 			s.flushClient(read.client)
@@ -305,9 +309,12 @@ func (s *Simulation) finishRead(read *Read) {
 }
 
 // checkClientError requires that liars cannot fail an operation (W5, R8). Correct replicas refuse the operator of a
-// company that is not a member, and may refuse anyone while their clocks are wrong.
-func (s *Simulation) checkClientError(sender *client, name string, err error) {
-	if slices.Contains(s.clients, sender) && !slices.Contains(s.options.Faults, "clock_skew") && !slices.Contains(s.options.Faults, "clock_step") {
+// company that is not a member, and may refuse anyone during a clock step.
+func (s *Simulation) checkClientError(sender *client, name string, startTime time.Time, err error) {
+	overlapsClockStep := slices.ContainsFunc(s.companies, func(owner *company) bool {
+		return owner.wallStep != 0 || !owner.lastStepTime.Before(startTime)
+	})
+	if slices.Contains(s.clients, sender) && !overlapsClockStep {
 		s.failf(RuleLiveness, "%s ended with an error: %v", name, err)
 	}
 }

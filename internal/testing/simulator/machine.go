@@ -26,6 +26,8 @@ type company struct {
 	votes    *voteHistory
 	// wallStep is the sum of the steps of its wall clock.
 	wallStep time.Duration
+	// lastStepTime is zero if the wall clock was never stepped.
+	lastStepTime time.Time
 
 	issuerPosition node.Position
 	isIssuerDown   bool

@@ -181,6 +181,7 @@ func (s *Simulation) StepClocks(step time.Duration) {
 func (s *Simulation) StepClock(member int, step time.Duration) {
 	owner := s.companies[member]
 	owner.wallStep += step
+	owner.lastStepTime = s.GetTime()
 	for _, target := range s.machines {
 		if running := target.process; running != nil && target.company == owner {
 			running.handleEvent(node.ClockStepped{Offset: owner.wallStep - running.startWallStep})

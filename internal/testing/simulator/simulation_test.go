@@ -32,7 +32,7 @@ func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {
 	}
 }
 
-// A run with clock steps has no suspensions and accepts client errors, so these seeds also run without them.
+// A run with clock steps has no suspensions, so these seeds also run without them.
 func TestFixedSeedsWithoutClockSteps(t *testing.T) {
 	for seed := uint64(1); seed <= fixedSeedCount; seed++ {
 		options := DrawOptions(seed)
