@@ -147,8 +147,21 @@ fuzz:
 		echo "$$target: $$(echo "$$output" | grep execs: | tail -n 1)"; \
 	done
 
-mutation-test:
-	go test -count=1 -v -timeout 30m -tags mutation -run TestMutantsAreKilled ./internal/testing/verification
+# Needs a C compiler. The default packages have goroutines or locks, and start no cluster: the detector's slowdown would
+# overload it. Reports go to files, so that a race in a server process that a test kills fails this target too.
+RACE_PACKAGES ?= $(addprefix ./internal/,base/... crypto/... network/... storage/... state/mvcc cli/delivery cli/oidclogin \
+	$(addprefix core/,frontend gateway node terminator watching) protocol/membership protocol/operation \
+	$(addprefix server/,issuer jwtlogin reload rotator/...))
+.PHONY: test-race mutation-test-short
+test-race:
+	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
+	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m $(RACE_PACKAGES); test_status=$$?; \
+	! grep -rh '' "$$report_directory" && exit $$test_status
+
+# The short form relies on `test` for the runs without a mutation, and starts no server process.
+mutation-test-short: MUTATION_FLAGS = -short
+mutation-test mutation-test-short:
+	go test -count=1 -v -timeout 60m $(MUTATION_FLAGS) -tags mutation -run TestMutantsAreKilled ./internal/testing/verification
 
 # Keeps the cluster's files and the history only after a failure. A failed recording is checked too.
 independent-check: build
@@ -157,9 +170,25 @@ independent-check: build
 	output_directory=$$(mktemp -d); bin/independent/record --output-directory "$$output_directory"; record_status=$$?; \
 	bin/independent/check "$$output_directory/history.json" && [ $$record_status = 0 ] && rm -rf "$$output_directory"
 
-lint: $(TOOL_DIRECTORY)/golangci-lint
+lint: $(TOOL_DIRECTORY)/golangci-lint lint-limits
 	set -e; for directory in $(SOURCE_MODULE_DIRECTORIES); do \
 		(cd $$directory && go vet ./... && $< run ./...); \
+	done
+
+# Limits the length and complexity of the lines that differ from LINT_BASE_COMMIT. If the clone lacks that commit, the base
+# is the oldest commit of a shallow clone, and otherwise HEAD.
+LINT_BASE_COMMIT ?=
+.PHONY: lint-limits
+lint-limits: $(TOOL_DIRECTORY)/golangci-lint
+	@set -e; base_commit='$(LINT_BASE_COMMIT)'; \
+	if [ -z "$$base_commit" ] || [ ! -e .git ]; then echo 'lint-limits: skipped without LINT_BASE_COMMIT and a git checkout'; exit; fi; \
+	if ! git cat-file -e "$$base_commit^{commit}" 2>/dev/null; then \
+		base_commit=HEAD; \
+		if [ "$$(git rev-parse --is-shallow-repository)" = true ]; then base_commit=$$(git rev-list --first-parent HEAD | tail -n 1); fi; \
+	fi; \
+	echo "lint-limits: checking the lines that differ from $$base_commit"; \
+	for directory in $(SOURCE_MODULE_DIRECTORIES); do \
+		(cd $$directory && $< run --config "$(CURDIR)/.golangci-limits.yml" --new-from-rev "$$base_commit" ./...); \
 	done
 
 generate: $(GENERATORS)

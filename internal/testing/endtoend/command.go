@@ -33,7 +33,8 @@ func (c *Cluster) RunCommand(member int, arguments ...string) CommandResult {
 	var stdout, stderr strings.Builder
 	command := exec.Command(commandName, arguments...)
 	command.Env = append(os.Environ(), "HEPTAD_CONFIG="+c.Companies[member].ClientConfigPath)
-	command.Env = append(command.Env, "GORACE=atexit_sleep_ms=0") // By default a -race binary sleeps 1 s before it exits.
+	// By default a -race binary sleeps 1 s before it exits.
+	command.Env = append(command.Env, "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	command.Stdout, command.Stderr = &stdout, &stderr
 	status, err := getExitStatus(command.Run())
 	require.NoError(c.t, err)
