@@ -22,12 +22,14 @@ const (
 	retryInterval  = 100 * time.Millisecond
 
 	loadWorkerCount = 8
+	// fleetLoadWorkerCount bounds the transactions that the whole fleet loads at a time, beyond one per process.
+	fleetLoadWorkerCount = 128
 	// fleetWarmUpCount hosts of the whole fleet connect and fetch data keys at a time, each with warmUpWorkloadCount
 	// workloads.
 	fleetWarmUpCount    = 1000
 	warmUpWorkloadCount = 2
 	maxLoadBatchKeys    = 256
-	maxLoadBatchBytes   = 512 << 10
+	maxLoadBatchBytes   = 64 << 10
 )
 
 // retryStep repeats an unmeasured step until it succeeds, is denied or is invalid.
@@ -128,7 +130,8 @@ func (p *process) loadNamespaces(ctx context.Context) error {
 		}
 	}
 	namespaces, grantsByNamespace := p.listLoadedNamespaces()
-	return p.log.RunTasks(ctx, "load namespaces", len(namespaces), loadWorkerCount, func(ctx context.Context, _, index int) error {
+	workerCount := min(max(1, fleetLoadWorkerCount/len(p.plan.Shares)), loadWorkerCount)
+	return p.log.RunTasks(ctx, "load namespaces", len(namespaces), workerCount, func(ctx context.Context, _, index int) error {
 		namespace, grants := namespaces[index], grantsByNamespace[namespaces[index]]
 		if p.plan.isShared(int(namespace)) {
 			grants = grantsToAll
