@@ -22,10 +22,10 @@ const (
 	maxUncongestedRouteCount = 4
 	maxShortRecordBytes      = 2 << 10
 
-	// After a burst, a link's batches are a 32nd of its round trip apart, within these bounds. So a lone request
+	// After a burst, a link's batches are a 16th of its round trip apart, within these bounds. So a lone request
 	// never waits, and load makes batches larger and not more numerous.
-	minBatchInterval = 100 * time.Microsecond
-	maxBatchInterval = 2 * time.Millisecond
+	minBatchInterval = 500 * time.Microsecond
+	maxBatchInterval = 4 * time.Millisecond
 	batchBurstCount  = 4
 )
 
@@ -146,7 +146,7 @@ func (c *PacketConn) takeTurn() bool {
 	delay := c.pacer.GetDelay(now)
 	switch {
 	case delay <= 0:
-		c.pacer.Interval, c.pacer.BurstCount = min(max(c.getRoundTrip()/32, minBatchInterval), maxBatchInterval), batchBurstCount
+		c.pacer.Interval, c.pacer.BurstCount = min(max(c.getRoundTrip()/16, minBatchInterval), maxBatchInterval), batchBurstCount
 		c.pacer.RecordEvent(now)
 	case c.hasTimer:
 	case c.timer == nil:

@@ -97,7 +97,9 @@ func (l *Link) runAdaptation() {
 	for l.sleepFor(feedbackInterval) {
 		current := l.takeSample()
 		target := computeStripeTarget(current.sentSegmentCount-previous.sentSegmentCount, current.time.Sub(previous.time), l.GetRoundTrip())
-		l.addStripes(max(target, int(l.peerStripeTarget.Load())))
+		activeCount := max(target, int(l.peerStripeTarget.Load()))
+		l.sender.activeStripeCount.Store(int64(activeCount))
+		l.addStripes(activeCount)
 		l.sender.startStream()
 		hasSent, hasRead := current.sentDataCount > previous.sentDataCount, current.readSequence > previous.readSequence
 		if hasSent || current.arrivedCount > previous.arrivedCount {

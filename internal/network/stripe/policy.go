@@ -39,6 +39,11 @@ func computeStripeTarget(segmentCount uint64, interval, roundTrip time.Duration)
 	return int(min(max(target, minStripeCount), MaxStripeCount))
 }
 
+// computePayloadBytes returns the payload of a full segment. packetBytes is the TCP payload of a packet, or zero.
+func computePayloadBytes(packetBytes int) int {
+	return min(max(packetBytes-segmentOverheadBytes, defaultPayloadBytes), maxPayloadBytes)
+}
+
 // computeLateThreshold returns a delay that is above scheduling jitter, and below that of a retransmission.
 func computeLateThreshold(roundTrip time.Duration) time.Duration {
 	return max(groupDuration/2, roundTrip/8)

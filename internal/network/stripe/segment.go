@@ -18,11 +18,15 @@ import (
 //
 // The shard of a data segment is its body's length (2 bytes), its body, and zeros up to the group's longest shard.
 const (
-	// maxPayloadBytes lets a segment with all headers fit an IPv4 packet of 1,420 bytes, a common MTU of tunnels.
-	maxPayloadBytes  = 1330
-	shardHeaderBytes = 2
-	maxShardBytes    = shardHeaderBytes + maxPayloadBytes
-	maxSegmentBytes  = binary.MaxVarintLen64 + 2 + maxShardBytes
+	// defaultPayloadBytes lets a segment with all headers fit an IPv4 packet of 1,420 bytes, a common MTU of tunnels.
+	// A path with larger packets carries up to maxPayloadBytes in one.
+	defaultPayloadBytes = 1330
+	maxPayloadBytes     = 6000
+	// segmentOverheadBytes covers the headers of a parity segment, its frame and its TLS record.
+	segmentOverheadBytes = 40
+	shardHeaderBytes     = 2
+	maxShardBytes        = shardHeaderBytes + maxPayloadBytes
+	maxSegmentBytes      = binary.MaxVarintLen64 + 2 + maxShardBytes
 
 	maxDataCount   = 32
 	maxParityCount = 8

@@ -36,6 +36,9 @@ type sender struct {
 
 	sentSegmentCount, sentDataCount, sentDataBytes, sentParityBytes atomic.Uint64
 
+	// activeStripeCount is the number of stripes that the link needs at its current rate.
+	activeStripeCount atomic.Int64
+
 	mutex     sync.Mutex
 	stripes   []stripeConn // Only appended to.
 	isStriped bool
@@ -52,12 +55,15 @@ type sender struct {
 	encoder         groupEncoder
 	frame           transport.Encoded
 	nextStripeIndex int
+	// payloadBytes fill one packet of the latest data segment's stripe.
+	payloadBytes int
 	// parityTime is when the current group ends. No data segment is sent before pollTime, and no partial one before partialTime.
 	parityTime, pollTime, partialTime time.Time
 }
 
 func newSender(base *transport.Conn, maxQueuedBytes int, closeLink func(cause error)) *sender {
-	s := &sender{base: base, maxQueuedBytes: maxQueuedBytes, closeLink: closeLink}
+	s := &sender{base: base, maxQueuedBytes: maxQueuedBytes, closeLink: closeLink, payloadBytes: defaultPayloadBytes}
+	s.activeStripeCount.Store(minStripeCount)
 	s.dequeued.L = &s.mutex
 	return s
 }
@@ -164,7 +170,7 @@ func (s *sender) isGroupDue(now time.Time) bool {
 // findNextStep returns the earlier of the next data segment and the current group's parity.
 func (s *sender) findNextStep() (dueTime time.Time, isParity, hasWork bool) {
 	queuedBytes, dataTime := s.queue.GetQueuedBytes(), s.pollTime
-	if queuedBytes < maxPayloadBytes && s.partialTime.After(dataTime) {
+	if queuedBytes < s.payloadBytes && s.partialTime.After(dataTime) {
 		dataTime = s.partialTime
 	}
 	if len(s.encoder.dataShards) > 0 && (queuedBytes == 0 || s.parityTime.Before(dataTime)) {
@@ -177,26 +183,27 @@ func (s *sender) findNextStep() (dueTime time.Time, isParity, hasWork bool) {
 func (s *sender) sendData(now time.Time) {
 	stripes, lateFraction := s.stripes, s.estimator.getLateFraction()
 	s.mutex.Unlock()
-	conn := s.selectStripe(stripes)
+	selected := s.selectStripe(stripes)
 	s.mutex.Lock()
-	if conn == nil || s.closeErr != nil {
+	if selected == nil || s.closeErr != nil {
 		s.pollTime = now.Add(windowPollInterval)
 		return
 	}
 	data := acquireShard()
-	data.setPayloadLength(s.queue.TakeBytes(data.getPayloadBuffer()))
+	s.payloadBytes = computePayloadBytes(selected.socket.getPacketBytes())
+	data.setPayloadLength(s.queue.TakeBytes(data.getPayloadBuffer()[:s.payloadBytes]))
 	s.dequeued.Broadcast()
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 
-	s.writeSegment(conn, s.encoder.addData(data), &s.sentDataBytes)
+	s.writeSegment(selected.conn, s.encoder.addData(data), &s.sentDataBytes)
 	s.sentDataCount.Add(1)
-	if data.length < maxShardBytes {
+	if len(data.getPayload()) < s.payloadBytes {
 		s.partialTime = now.Add(coalescingInterval)
 	}
 	// One stall must not delay two segments of a group, so a group ends before it needs more stripes than there are.
 	switch dataCount := len(s.encoder.dataShards); {
-	case dataCount == maxDataCount || dataCount+1+computeParityCount(dataCount+1, lateFraction) > len(stripes):
+	case dataCount == maxDataCount || dataCount+1+computeParityCount(dataCount+1, lateFraction) > s.countActiveStripes(stripes):
 		s.parityTime = now
 	case dataCount == 1:
 		s.parityTime = now.Add(groupDuration)
@@ -213,19 +220,28 @@ func (s *sender) sendParity() {
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
 	s.encoder.finishGroup(parityCount, func(parity segment) {
-		if conn := s.selectStripe(stripes); conn != nil {
-			s.writeSegment(conn, parity, &s.sentParityBytes)
+		if selected := s.selectStripe(stripes); selected != nil {
+			s.writeSegment(selected.conn, parity, &s.sentParityBytes)
 		}
 	})
 }
 
-// selectStripe returns the next stripe in round-robin order that can transmit a packet at once, or nil.
-func (s *sender) selectStripe(stripes []stripeConn) *transport.Conn {
-	for range stripes {
-		candidate := stripes[s.nextStripeIndex]
-		s.nextStripeIndex = (s.nextStripeIndex + 1) % len(stripes)
+func (s *sender) countActiveStripes(stripes []stripeConn) int {
+	return min(len(stripes), int(s.activeStripeCount.Load()))
+}
+
+// selectStripe returns the next active stripe in round-robin order that can transmit a packet at once, else any other
+// that can, or nil. On few stripes, most acknowledgments travel with the other direction's segments.
+func (s *sender) selectStripe(stripes []stripeConn) *stripeConn {
+	activeCount := s.countActiveStripes(stripes)
+	for index := range stripes {
+		candidate := &stripes[index]
+		if index < activeCount {
+			s.nextStripeIndex = (s.nextStripeIndex + 1) % activeCount
+			candidate = &stripes[s.nextStripeIndex]
+		}
 		if candidate.conn.GetBufferedBytes() == 0 && candidate.socket.hasSendWindow() {
-			return candidate.conn
+			return candidate
 		}
 	}
 	return nil

@@ -54,6 +54,9 @@ func (m *socketMonitor) hasSendWindow() bool {
 	return m.info.Notsent_bytes == 0 && inFlightCount < m.info.Snd_cwnd
 }
 
+// getPacketBytes returns the socket's maximum segment size at the latest call of another method, or zero.
+func (m *socketMonitor) getPacketBytes() int { return int(m.info.Snd_mss) }
+
 // readMinRoundTrip returns the kernel's measurement, or zero if it has none.
 func (m *socketMonitor) readMinRoundTrip() time.Duration {
 	if !m.refreshInfo() {

@@ -18,3 +18,5 @@ func newSocketMonitor(*transport.Conn) *socketMonitor { return &socketMonitor{} 
 func (*socketMonitor) hasSendWindow() bool { return true }
 
 func (*socketMonitor) readMinRoundTrip() time.Duration { return 0 }
+
+func (*socketMonitor) getPacketBytes() int { return 0 }
