@@ -3,6 +3,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
@@ -42,8 +43,42 @@ func (h *Host) countReply(group byte, member int) (shouldWait bool) {
 	return (h.attached &^ counted.replied).GetCount() > h.owner.getFaultCount()
 }
 
+// countHint reports whether the packet should wait. A host reads once f+1 members have hinted (R6), and the
+// others' hints can travel with that read's replies.
+func (h *Host) countHint(member int, now time.Time) (shouldWait bool) {
+	faultCount := h.owner.getFaultCount()
+	isNextChange := h.hinted.Has(member) && h.hinted.GetCount() > faultCount
+	if isNextChange || now.Sub(h.hintTime) > 2*maxHoldTime {
+		h.hinted, h.hintTime = 0, now
+	}
+	h.hinted.Add(member)
+	return h.hinted.GetCount() != faultCount+1
+}
+
+// scheduleRelease takes a packet from member that was queued for host.
+func (s *Switch) scheduleRelease(host *Host, group byte, member int, effects *Effects) {
+	var shouldWait bool
+	switch group {
+	case channel.HintGroup:
+		shouldWait = host.countHint(member, effects.Now)
+	case channel.UpdateGroup: // A key that changes in every block has many, and a host needs few of them (R5).
+		shouldWait = true
+		if !host.awaitsQuorum && !host.hasUpdate {
+			host.hasUpdate, s.updatedHosts = true, append(s.updatedHosts, host)
+		}
+	default:
+		shouldWait = host.countReply(group, member)
+		host.awaitsQuorum = shouldWait
+	}
+	if shouldWait {
+		s.holdPackets(host, effects.Now)
+	} else {
+		host.release(effects)
+	}
+}
+
 func (h *Host) release(effects *Effects) {
-	h.holdDeadline = time.Time{}
+	h.holdDeadline, h.awaitsQuorum, h.hasUpdate = time.Time{}, false, false
 	effects.addSink(h.sink)
 }
 
@@ -54,10 +89,17 @@ func (s *Switch) holdPackets(host *Host, now time.Time) {
 	}
 }
 
-// HandleTick releases the packets that have waited for maxHoldTime.
+// HandleTick releases the updates that follow a quorum, and the packets that have waited for maxHoldTime.
 func (s *Switch) HandleTick(effects *Effects) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, host := range s.updatedHosts {
+		if host.hasUpdate {
+			host.release(effects)
+		}
+	}
+	clear(s.updatedHosts)
+	s.updatedHosts = s.updatedHosts[:0]
 	for ; len(s.holds) > 0 && !effects.Now.Before(s.holds[0].deadline); s.holds = s.holds[1:] {
 		if oldest := s.holds[0]; oldest.host.holdDeadline.Equal(oldest.deadline) {
 			oldest.host.release(effects)

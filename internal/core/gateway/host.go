@@ -40,6 +40,11 @@ type Host struct {
 	groups [groupCount]replyGroup
 	// holdDeadline is zero unless packets wait in the sink.
 	holdDeadline time.Time
+	// awaitsQuorum reports that the latest reply waits for those of other members, and hasUpdate that an update waits.
+	awaitsQuorum, hasUpdate bool
+	// hinted have sent a hint since hintTime.
+	hinted   quorum.MemberSet
+	hintTime time.Time
 }
 
 // AddHost takes a new connection. onAuthenticated, which must not block, is called once the gateway's own member or

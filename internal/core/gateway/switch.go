@@ -69,8 +69,10 @@ type Switch struct {
 	hosts      map[uint64]*Host
 	lastHostID uint64
 	// holds is in the order of the deadlines.
-	holds      []hold
-	statistics Statistics
+	holds []hold
+	// updatedHosts are released at the next tick.
+	updatedHosts []*Host
+	statistics   Statistics
 }
 
 // NewSwitch returns a Switch without links, for the company of ownMember. getFaultCount returns f of the current member list.
@@ -128,9 +130,5 @@ func (s *Switch) HandleLinkPacket(member int, packet channel.Packet, effects *Ef
 	}
 	packet.Address = current.hostAddress
 	host.sink.QueuePacket(packet)
-	if host.countReply(packet.Group, member) {
-		s.holdPackets(host, effects.Now)
-	} else {
-		host.release(effects)
-	}
+	s.scheduleRelease(host, packet.Group, member, effects)
 }

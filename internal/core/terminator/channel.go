@@ -101,7 +101,7 @@ func (c *Channel) Queue(messages ...wire.Encodable) error {
 	}
 	for _, message := range messages {
 		reply, _ := message.(*wire.ReplicaMessage)
-		c.stream.QueueMessage(wire.AppendEncoded(nil, message, message.SizeVT()), channel.GetReplyGroup(reply.GetRequestId()))
+		c.stream.QueueMessage(wire.AppendEncoded(nil, message, message.SizeVT()), channel.GetMessageGroup(reply))
 	}
 	c.sendFragments()
 	return nil

@@ -3,6 +3,7 @@
 package gatewaynet
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 
@@ -24,9 +25,13 @@ const (
 
 	// After a burst, a link's batches are a 16th of its round trip apart, within these bounds. So a lone request
 	// never waits, and load makes batches larger and not more numerous.
-	minBatchInterval = 500 * time.Microsecond
+	minBatchInterval = 100 * time.Microsecond
 	maxBatchInterval = 4 * time.Millisecond
 	batchBurstCount  = 4
+	// On a short link, each of up to 64 recent routes adds routeBatchInterval, so a few hosts keep their latency.
+	routeBatchInterval = 16 * time.Microsecond
+	// recentPacketCount packets are the sample of those routes.
+	recentPacketCount = 256
 )
 
 // HostOptions are the limits of a host's connection at the gateway.
@@ -66,6 +71,22 @@ type PacketConn struct {
 	pacer         quorum.Pacer
 	timer         *time.Timer
 	hasTimer      bool
+	routes        routeSample
+}
+
+// routeSample estimates how many routes are using a connection.
+type routeSample struct {
+	addressBits uint64
+	// routeCount is the result of the previous recentPacketCount packets.
+	packetCount, routeCount int32
+}
+
+func (s *routeSample) addPacket(address uint64) {
+	s.addressBits |= 1 << (address % 64)
+	s.packetCount++
+	if s.packetCount == recentPacketCount {
+		*s = routeSample{routeCount: int32(bits.OnesCount64(s.addressBits))}
+	}
 }
 
 // NewHostConn returns either end of the connection between a host and a gateway.
@@ -76,6 +97,7 @@ func (c *PacketConn) QueuePacket(packet channel.Packet) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.hasQueued = true
+	c.routes.addPacket(packet.Address)
 	if packet.Kind == channel.RecordPacket && c.mustTakeTurns(len(packet.Body)) {
 		c.bulk.pushPacket(packet)
 		return
@@ -146,7 +168,8 @@ func (c *PacketConn) takeTurn() bool {
 	delay := c.pacer.GetDelay(now)
 	switch {
 	case delay <= 0:
-		c.pacer.Interval, c.pacer.BurstCount = min(max(c.getRoundTrip()/16, minBatchInterval), maxBatchInterval), batchBurstCount
+		interval := max(c.getRoundTrip()/16, time.Duration(c.routes.routeCount)*routeBatchInterval, minBatchInterval)
+		c.pacer.Interval, c.pacer.BurstCount = min(interval, maxBatchInterval), batchBurstCount
 		c.pacer.RecordEvent(now)
 	case c.hasTimer:
 	case c.timer == nil:

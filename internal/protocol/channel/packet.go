@@ -115,6 +115,23 @@ const (
 	QuorumRequestFlag = 1
 )
 
+// These values of Packet.Group mark the frequent messages that no request has asked for.
+const (
+	HintGroup   = 1
+	UpdateGroup = 2
+)
+
+// GetMessageGroup returns the Packet.Group of a replica's message, which may be nil.
+func GetMessageGroup(message *wire.ReplicaMessage) byte {
+	switch message.GetBody().(type) {
+	case *wire.ReplicaMessage_Hints:
+		return HintGroup
+	case *wire.ReplicaMessage_ReadUpdate:
+		return UpdateGroup
+	}
+	return GetReplyGroup(message.GetRequestId())
+}
+
 // GetReplyGroup returns the Packet.Group of the reply to a request.
 func GetReplyGroup(requestID uint64) byte {
 	if requestID&QuorumRequestFlag == 0 {

@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+func TestHintsWaitUntilTheHostCanActOnThem(t *testing.T) {
+	f := newFixture(t)
+	for change := range 2 {
+		for member, expectedCount := range []int{0, 0, 3, 3, 3, 3, 3} {
+			f.sendReply(member, channel.HintGroup, 0)
+			if expectedCount > 0 || change == 0 {
+				require.Len(t, f.hostSink.flushed, 7*change+expectedCount)
+			}
+		}
+	}
+	f.effects.Now = f.effects.Now.Add(maxHoldTime)
+	f.HandleTick(&f.effects)
+	f.effects.Flush()
+	require.Len(t, f.hostSink.flushed, 14)
+}
+
+func TestUpdatesWaitForTheQuorumAndThenForOneTick(t *testing.T) {
+	f := newFixture(t)
+	runTick := func() {
+		f.HandleTick(&f.effects)
+		f.effects.Flush()
+	}
+	for member := range 5 {
+		require.Empty(t, f.hostSink.flushed)
+		f.sendReply(member, 0x81, 0)
+		f.sendReply(member, channel.UpdateGroup, 0)
+		if member < 4 {
+			runTick()
+		}
+	}
+	require.Len(t, f.hostSink.flushed, 9)
+	runTick()
+	require.Len(t, f.hostSink.flushed, 10)
+}
