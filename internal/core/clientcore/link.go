@@ -144,7 +144,7 @@ func (h *Host) sendMessage(l *link, message *wire.ClientMessage) {
 
 // newRequestID returns an ID for one request to each of recipientCount members.
 func (h *Host) newRequestID(flags uint64, recipientCount int) uint64 {
-	if h.lastRequestID++; recipientCount >= h.members.GetQuorumSize() && recipientCount == h.getUsableMembers().GetCount() {
+	if h.lastRequestID++; recipientCount >= h.members.GetQuorumSize() && recipientCount+h.members.GetFaultCount() >= h.getUsableMembers().GetCount() {
 		flags |= channel.QuorumRequestFlag
 	}
 	return h.lastRequestID<<channel.RequestFlagBitCount | flags
@@ -191,6 +191,7 @@ func (h *Host) HandleConnected(now time.Time, member int, established Connection
 		hostProof: established.Exporter.SignConnection(h.config.ClusterID, h.config.HostKey),
 	}
 	h.connected.Add(member)
+	h.reads.smallFrameCount = 0
 	l.roundTrip = 0 // The route may have changed.
 	h.recordRoundTrip(l, established.RoundTrip)
 	for kind := range h.selectors {

@@ -42,6 +42,7 @@ type Read struct {
 	frame *readFrame
 	// matchCount is the most answers that have matched.
 	matchCount int
+	wasRetried bool
 }
 
 type readState struct {
@@ -50,7 +51,11 @@ type readState struct {
 	lastNumbers [bulkReads + 1]uint64
 	// firstSpareSource spreads the hosts that cannot take results from their own company's member over the others.
 	firstSpareSource int
-	spareFrames      []*readFrame
+	// smallFrameCount counts the frames of small reads since the latest connection.
+	smallFrameCount int
+	// Until wideEndTime, every frame asks all members.
+	wideEndTime time.Time
+	spareFrames []*readFrame
 }
 
 // StartRead queues the read for a frame that is sent later, so that its answer
@@ -123,11 +128,12 @@ func (h *Host) sendReadFrame(source *lane, first *Operation) {
 	order, frame := h.rankMembers(source.kind, buffer[:0]), h.newReadFrame(source)
 	h.fillReadFrame(frame, first)
 	frame.firstSource, frame.message.IsDelayed = order[0], h.now.Sub(first.startTime) > delayedReadAge
+	askedCount := h.selectFirstMembers(frame, order)
 	frame.round.Start(h.members, len(frame.reads), order, ^quorum.MemberSet(0))
 	if h.isSmallWideAreaFrame(frame) {
 		frame.round.AllowSpareSource()
 	}
-	frame.round.AskMembers(len(order), frame.message.MinSequence)
+	frame.round.AskMembers(askedCount, frame.message.MinSequence)
 	h.sendRoundRequests(frame)
 }
 

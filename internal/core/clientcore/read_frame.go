@@ -50,6 +50,10 @@ type readFrame struct {
 	sendTime, deadline, expiryTime time.Time
 	timeout                        time.Duration
 	wasLate                        bool
+	// wideningTime is zero unless the frame has yet to ask some members.
+	wideningTime time.Time
+	// firstMembers is zero if the frame asked all at once.
+	firstMembers quorum.MemberSet
 	// isInWindow lasts until the frame has failed, is late or has settled its reads. isOver frames are removed.
 	isInWindow, isOver bool
 }
@@ -255,6 +259,7 @@ func (h *Host) settleReads(frame *readFrame) (isComplete bool) {
 		frame.selector.Penalize(h.now, frame.firstSource)
 	}
 	h.penalizeLaggingSource(frame)
+	h.judgeFirstMembers(frame)
 	h.completeDecidedReads(frame)
 	for index, read := range slices.Backward(frame.reads) {
 		switch {
@@ -327,6 +332,7 @@ func (h *Host) retryReads(frame *readFrame) {
 			h.statistics.UnconfirmedReadCount++
 		}
 		h.statistics.WidenedReadCount++
+		o.read.wasRetried = true
 		source.retries, source.isBlocked = append(source.retries, o), source.isBlocked || isFailure
 	})
 }
@@ -369,7 +375,7 @@ func (h *Host) endReadFrame(frame *readFrame) {
 		}
 	}
 	if frame.lane.kind != keyChecks {
-		for member := range h.connected.All() {
+		for member := range (h.connected &^ frame.round.GetUnaskedMembers()).All() {
 			if frame.selector.IsClearlySlower(member) || !frame.round.GetAnsweredMembers().Has(member) {
 				frame.selector.Penalize(h.now, member)
 			}
@@ -381,6 +387,7 @@ func (h *Host) endReadFrame(frame *readFrame) {
 func (h *Host) advanceReadFrames() {
 	state := &h.reads
 	for _, frame := range state.frames {
+		h.widenFrameIfDue(frame)
 		switch {
 		case frame.isOver || h.now.Before(frame.deadline):
 		case h.awaitsTransfer(frame):

@@ -111,7 +111,7 @@ type Pipe interface {
 // A request ID is a counter, followed by RequestFlagBitCount flags.
 const (
 	RequestFlagBitCount = 4
-	// QuorumRequestFlag marks an ID that a host uses toward all members, and whose replies are of no use before a quorum's.
+	// QuorumRequestFlag marks an ID that a host uses toward all but at most f members, and whose replies are of no use before a quorum's.
 	QuorumRequestFlag = 1
 )
 

@@ -119,6 +119,14 @@ func (r *ReadRound) TakeRequests() []ReadRequest {
 // GetPendingMembers returns the members whose answer is due.
 func (r *ReadRound) GetPendingMembers() MemberSet { return r.pending }
 
+// GetUnaskedMembers returns the candidates that the round has not needed.
+func (r *ReadRound) GetUnaskedMembers() (unasked MemberSet) {
+	for _, member := range r.unasked {
+		unasked.Add(member)
+	}
+	return unasked
+}
+
 // GetAligningMembers returns the members that have answered, and owe only statements as of another sequence number.
 func (r *ReadRound) GetAligningMembers() MemberSet { return r.pending & r.answered &^ r.withResults }
 
