@@ -47,3 +47,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [0941-first-runs-through-gateways](0941-first-runs-through-gateways.md) | First runs through gateways |
 | [0950-gateway-process](0950-gateway-process.md) | The gateway as a process |
 | [0955-failover-by-probes](0955-failover-by-probes.md) | Failover by probes |
+| [1122-fewer-packets-per-request](1122-fewer-packets-per-request.md) | Fewer packets per request |

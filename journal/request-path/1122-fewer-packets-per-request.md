@@ -1,0 +1,30 @@
+# Fewer packets per request
+
+## Problem
+
+On separate machines, packets were the limit long before CPU time (1120). Counters of the sockets in the emulated network showed where they come from: a gateway sent its hosts 6.6 data packets per operation, although it holds replies until a quorum.
+Each later reply, each update of a changing key and each of seven hints had a packet of its own.
+
+## Changes
+
+400 hosts at 9,900 op/s for 16 s without faults, one run each, on a machine with a load average of 140 to 240. So the counts are reliable and the CPU times are not. Each row includes those above it.
+
+| Change | Packets per operation | Bytes per operation | org3's gateway to its hosts, data packets/s |
+|---|---|---|---|
+| None | 22.6 | 5,720 | 9,990 |
+| Batches a 16th of the round trip apart, not a 32nd; only as many stripes as the rate needs | 20.8 | 5,370 | 10,240 |
+| Hints wait for f+1, and updates for the quorum or a tick; links within a site batch by their number of routes | 18.1 | 5,130 | 7,980 |
+| Only the five nearest members are asked (with the deletion of the direct path) | 16.2 | 4,260 | 5,590 |
+
+Segments also fill the path's packets up to 6,000 bytes, which changes nothing at the emulator's MTU of 1,500.
+
+- Asking fewer members was rejected in 88 and 941, because each fault then delays a read of every host. That delay is now bounded: the others are asked 25 ms after the expected round trip, and a host whose next member is much farther asks it at once.
+  On the four sites, a failed member costs a read about 100 ms, and only site D asks six.
+- Wrong guess: that a failed member's penalty would make later frames ask everyone. A forged answer that cannot be proven false earns no penalty, so every read took the slow way. A host now asks everyone for 30 s after the nearest have not sufficed.
+- Not kept: counting a segment as late after half a round trip instead of an eighth, to get less parity on a busy machine. It showed no gain, and failed `TestParityFollowsLateSegments`.
+- Not built: holding the replies after the quorum until the host's next packet. The router would take their late echoes for a slow gateway.
+
+## The source of results
+
+With one member's disk at 100 ms and site D's replica down, 8 to 12% of org7's reads were late, although six members were up. The slow member was the one that returned the results. For a changing key its answer was outside the quorum, and the host then asked
+the member with the lowest index, which was the farthest. Asking the nearest left 3 to 5%: the second round asked the lagging source again, and only a third asked another member. A second round now always has a second source, and a lagging source is replaced.
