@@ -4,3 +4,18 @@
 
 One 32-core machine is full at a fifth of `consortium-local`, and there most CPU time goes to wake-ups that a higher load would share. So it cannot show whether the servers carry the whole fleet:
 what do a replica, the largest company's gateway and its issuer use at 33,000 op/s, and which of them is the limit? The smallest cluster that answers it has one machine per company and site, and enough generators: 27 machines with 178 cores.
+
+## First run
+
+The machines are virtual, with 8 cores at most. Their network is a tunnel that runs on one of those cores, with packets of up to 60,000 bytes. The commit was b7f5fc07.
+
+- **Loading the keys collapsed.** 129 generators had 1,032 transactions of 300 kB outstanding. After 80 s they had loaded a fifth, with 77 view changes, while org1's machine moved 1 Gbit/s each way.
+  Full queues refused the requests, hosts sent them again to all members, and backups forwarded whole bodies. With 129 transactions of 64 kB the same 1 GB took 50 s, so the harness now loads that way.
+- **The load itself saturated the tunnels**, at 57,000 to 75,000 packets a second each way on a server's machine, and at about 200 Mbit/s. A replica used 3 cores and a gateway 0.2 to 0.4. A quarter of org3's gets were late from the first second.
+  Hosts then spread over the embedded gateways, one replica had 4,773 connections, and the cluster did not recover. I ended the run after 90 s.
+
+Wrong guess: that a gateway's two processors would be the limit.
+
+## Second question
+
+1122 removes about a third of the packets at a low rate, and should remove more at this one. Does the same cluster now carry the load, if org1's first gateway has a machine of its own?
