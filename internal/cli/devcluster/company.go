@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"path/filepath"
@@ -77,6 +78,7 @@ func newCompany(clusterDirectory string, hosts []string, basePort, index int, se
 	}
 	company.Issuer = company.Issuers[0]
 	for gatewayIndex, ports := range assignGatewayPorts(hosts, settings.getIssuerCount(), settings.GatewayCount) {
+		ports.host = cmp.Or(settings.GatewayHosts[name+"/"+formatGatewayName(gatewayIndex)], ports.host)
 		gateway := newProcess("gateway", formatGatewayName(gatewayIndex), formatAddress(ports.host, basePort, index, ports.listenOffset))
 		if ports.metricsOffset >= 0 {
 			gateway.metricsAddress = formatAddress(ports.host, basePort, index, ports.metricsOffset)

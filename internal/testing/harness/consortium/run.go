@@ -33,14 +33,19 @@ const (
 )
 
 // Provision creates the cluster of a fleet. hosts holds the host of each replica, and optionally then that of each
-// company's second site, which is by default the host of a replica in that site.
+// company's second site, which is by default the host of a replica in that site. Further entries NAME=HOST
+// give single gateways other hosts.
 func Provision(definition *workload.Workload, directory string, hosts []string, listenHost string, basePort int) error {
 	companyCount := definition.ReplicaCount
+	hosts, gatewayHosts, err := cutGatewayHosts(definition, hosts)
+	if err != nil {
+		return err
+	}
 	if len(hosts) != companyCount && len(hosts) != 2*companyCount {
 		return fmt.Errorf("--hosts has %d entries, expected %d or %d", len(hosts), companyCount, 2*companyCount)
 	}
 	options := heptadtarget.BuildClusterOptions(definition, directory, basePort)
-	options.SecondHosts = slices.Clone(hosts[companyCount:])
+	options.SecondHosts, options.GatewayHosts = slices.Clone(hosts[companyCount:]), gatewayHosts
 	for company := len(options.SecondHosts); company < companyCount; company++ {
 		replica := company
 		if site := definition.FindSecondSite(company); site != definition.FindHomeSite(company) {
