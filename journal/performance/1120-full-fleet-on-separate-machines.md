@@ -19,3 +19,21 @@ Wrong guess: that a gateway's two processors would be the limit.
 ## Second question
 
 1122 removes about a third of the packets at a low rate, and should remove more at this one. Does the same cluster now carry the load, if org1's first gateway has a machine of its own?
+
+No. At the full rate the tunnels saturated again within seconds. On a ramp from 3,000 op/s, with 5 to 28% of each machine's time stolen, org1's reads were on time up to about 14,000 op/s except after a broadcast or a revocation.
+There its gateway's tunnel was full, at 43,000 packets a second in and 51,000 out, while the gateway used one core and a replica 2.5. Once hosts moved to other gateways, each request took more packets, and org1 stayed late.
+
+At that rate the gateway sent 4.2 packets for each frame of reads or writes:
+
+| Cause | Packets per frame |
+|---|---|
+| The quorum of replies | 1 |
+| Replies after the quorum. One pause had made every host ask all members for 30 s | 2.0 |
+| Updates after the quorum | 0.45 |
+| Echoes without a reply | 0.3 |
+| Resumption tokens, watch statuses, handshakes and second rounds | 0.35 |
+| Hints | 0.1 |
+
+The second and fifth rows have been reduced since, without another run. The three runs used 54 core-hours. None had faults from outside, and none reached the check of its history.
+
+Next to try: the gateway holds everything after the quorum until the host's next packet, unless the host asks for it, and the router times only the echoes that an open request needs. That would leave about 1.3 packets per frame.

@@ -20,7 +20,8 @@ Segments also fill the path's packets up to 6,000 bytes, which changes nothing a
 
 - Asking fewer members was rejected in 88 and 941, because each fault then delays a read of every host. That delay is now bounded: the others are asked 25 ms after the expected round trip, and a host whose next member is much farther asks it at once.
   On the four sites, a failed member costs a read about 100 ms, and only site D asks six.
-- Wrong guess: that a failed member's penalty would make later frames ask everyone. A forged answer that cannot be proven false earns no penalty, so every read took the slow way. A host now asks everyone for 30 s after the nearest have not sufficed.
+- Wrong guess: that a failed member's penalty would make later frames ask everyone. A forged answer that cannot be proven false earns no penalty, so every read took the slow way. A host now asks everyone for a time after the nearest have not sufficed.
+  With a fixed 30 s, one pause of a busy gateway doubled its packets for that long (1120), so the time starts at 2 s and grows.
 - Not kept: counting a segment as late after half a round trip instead of an eighth, to get less parity on a busy machine. It showed no gain, and failed `TestParityFollowsLateSegments`.
 - Not built: holding the replies after the quorum until the host's next packet. The router would take their late echoes for a slow gateway.
 

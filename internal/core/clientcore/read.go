@@ -54,8 +54,9 @@ type readState struct {
 	// smallFrameCount counts the frames of small reads since the latest connection.
 	smallFrameCount int
 	// Until wideEndTime, every frame asks all members.
-	wideEndTime time.Time
-	spareFrames []*readFrame
+	wideEndTime  time.Time
+	wideDuration time.Duration
+	spareFrames  []*readFrame
 }
 
 // StartRead queues the read for a frame that is sent later, so that its answer

@@ -15,8 +15,11 @@ const (
 	// round trips, and compare every member's answers.
 	wideFrameInterval     = 32
 	initialWideFrameCount = 3
-	// wideDuration follows a frame for which the nearest members did not suffice.
-	wideDuration = 30 * time.Second
+	// After a frame for which the nearest members did not suffice, all are asked for a time. That grows by wideDurationFactor
+	// if the next such frame follows at once, so one pause does not add to the load for long.
+	minWideDuration    = 2 * time.Second
+	maxWideDuration    = time.Minute
+	wideDurationFactor = 4
 )
 
 // selectFirstMembers reorders order behind its first member, and returns how many of it the frame asks at once.
@@ -70,7 +73,13 @@ func (h *Host) widenFrameIfDue(frame *readFrame) {
 
 // judgeFirstMembers takes a settled frame. A Byzantine member that cannot be proven false would otherwise delay every read.
 func (h *Host) judgeFirstMembers(frame *readFrame) {
-	if frame.firstMembers != 0 && !h.hasQuorum(frame.firstMembers&^frame.round.FindUnhelpfulMembers()) {
-		h.reads.wideEndTime = h.now.Add(wideDuration)
+	state := &h.reads
+	if frame.firstMembers == 0 || h.now.Before(state.wideEndTime) || h.hasQuorum(frame.firstMembers&^frame.round.FindUnhelpfulMembers()) {
+		return
 	}
+	if h.now.Sub(state.wideEndTime) > minWideDuration {
+		state.wideDuration = 0
+	}
+	state.wideDuration = min(max(wideDurationFactor*state.wideDuration, minWideDuration), maxWideDuration)
+	state.wideEndTime = h.now.Add(state.wideDuration)
 }

@@ -61,6 +61,8 @@ func (s *Switch) scheduleRelease(host *Host, group byte, member int, effects *Ef
 	switch group {
 	case channel.HintGroup:
 		shouldWait = host.countHint(member, effects.Now)
+	case channel.DeferrableGroup:
+		shouldWait = true
 	case channel.UpdateGroup: // A key that changes in every block has many, and a host needs few of them (R5).
 		shouldWait = true
 		if !host.awaitsQuorum && !host.hasUpdate {

@@ -115,10 +115,12 @@ const (
 	QuorumRequestFlag = 1
 )
 
-// These values of Packet.Group mark the frequent messages that no request has asked for.
+// These values of Packet.Group mark frequent messages that need no packet of their own.
 const (
 	HintGroup   = 1
 	UpdateGroup = 2
+	// DeferrableGroup can wait for the host's next packet.
+	DeferrableGroup = 3
 )
 
 // GetMessageGroup returns the Packet.Group of a replica's message, which may be nil.
@@ -128,6 +130,8 @@ func GetMessageGroup(message *wire.ReplicaMessage) byte {
 		return HintGroup
 	case *wire.ReplicaMessage_ReadUpdate:
 		return UpdateGroup
+	case *wire.ReplicaMessage_ResumptionToken, *wire.ReplicaMessage_WatchStatus:
+		return DeferrableGroup
 	}
 	return GetReplyGroup(message.GetRequestId())
 }
