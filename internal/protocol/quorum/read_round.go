@@ -73,9 +73,10 @@ func (r *ReadRound) RequestAllResults() { r.withResults = r.canSendResults }
 // the one that lags. It suits small results on a network where a third round would be late.
 func (r *ReadRound) AllowSpareSource() { r.hasSpareSource = true }
 
-// AddCandidate adds a member that has become reachable, unless it was asked.
+// AddCandidate adds a member that has become reachable, unless it has answered or still may.
 func (r *ReadRound) AddCandidate(member int) {
-	if r.members[member].requestCount == 0 && !slices.Contains(r.unasked, member) {
+	if !(r.answered | r.pending).Has(member) && !slices.Contains(r.unasked, member) {
+		r.failed.Remove(member)
 		r.unasked = append(r.unasked, member)
 	}
 }

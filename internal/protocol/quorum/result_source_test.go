@@ -25,3 +25,12 @@ func TestR5SpareSourceSavesThirdRoundBesideLaggingSource(t *testing.T) {
 	round.answerRequests(11, aligning[1])
 	round.requireValue(11)
 }
+
+func TestR2MemberIsAskedAgainOnItsNewConnection(t *testing.T) {
+	round, requests := startRound(t, newFixture(t, 4).oldEpoch)
+	round.HandleFailure(2)
+	round.answerRequests(3, requests[:2]...)
+	round.AddCandidate(2)
+	round.answerRequests(3, round.advanceRound(false)...)
+	round.requireValue(3)
+}
