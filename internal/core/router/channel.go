@@ -121,6 +121,7 @@ func (c *memberChannel) handleRecord(source *path, encoded []byte) error {
 		if encoded == nil {
 			return err
 		}
+		c.extraTransferDelay = 0
 		message := &wire.ReplicaMessage{}
 		if err := wire.DecodeBounded(encoded, message); err != nil {
 			return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)

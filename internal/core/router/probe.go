@@ -112,6 +112,9 @@ func (p *path) hasAnswerSince(sendTime time.Time) bool {
 func (c *memberChannel) failOver(p *path) {
 	r := c.router
 	r.statistics.FailoverCount++
+	if c.stream.HasPartialMessage() {
+		c.extraTransferDelay += maxTransferDelay
+	}
 	r.penalizePath(c.current)
 	c.attachRoute(p)
 	for _, other := range c.paths {

@@ -25,6 +25,9 @@ type transferState struct {
 	windowBytes int
 	// progressTime is when a part of a long message last arrived at either end.
 	progressTime time.Time
+	// extraTransferDelay grows with each failover during one message. If another gateway was as slow, the host's own
+	// link is the likely cause.
+	extraTransferDelay time.Duration
 }
 
 // sendFragments takes one fragment from each channel in turn, so that no member waits for the others' copies of a long message.
@@ -97,7 +100,9 @@ func (c *memberChannel) probeCurrentGateway() {
 }
 
 func (c *memberChannel) isBehindTransfer() bool {
-	return !c.current.gateway.transferTime.Before(c.awaited.sendTime.Add(-targetQueueDelay))
+	// After a failover, the previous gateway's fragments still occupy the host's link, and the new one repeats them.
+	hasOwnTransfer := c.awaited.sendTime.Sub(c.progressTime) < progressTimeout && c.stream.HasPartialMessage()
+	return hasOwnTransfer || !c.current.gateway.transferTime.Before(c.awaited.sendTime.Add(-targetQueueDelay))
 }
 
 // getTransferDelay returns the time by which long messages may delay the awaited echo.
@@ -109,5 +114,5 @@ func (c *memberChannel) getTransferDelay() time.Duration {
 	if c.isSendingLongMessage() {
 		progressTime = getLaterTime(getLaterTime(progressTime, c.awaited.sendTime), c.current.gateway.congestionTime)
 	}
-	return min(max(sharedTransferDelay, progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay)
+	return min(max(sharedTransferDelay, progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay+c.extraTransferDelay)
 }

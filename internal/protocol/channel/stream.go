@@ -104,6 +104,9 @@ func (s *Stream) GetSentBytes() int { return s.sentBytes }
 // GetBufferedBytes returns the size of all that the stream holds.
 func (s *Stream) GetBufferedBytes() int { return s.queuedBytes + s.receivedBytes + s.partBytes }
 
+// HasPartialMessage reports that a long message has arrived in part.
+func (s *Stream) HasPartialMessage() bool { return s.partBytes > 0 }
+
 // GetLastSentNumber returns the number of this end's latest record.
 func (s *Stream) GetLastSentNumber() uint64 { return s.lastSentNumber }
 

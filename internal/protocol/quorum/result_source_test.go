@@ -30,6 +30,7 @@ func TestR2MemberIsAskedAgainOnItsNewConnection(t *testing.T) {
 	round, requests := startRound(t, newFixture(t, 4).oldEpoch)
 	round.HandleFailure(2)
 	round.answerRequests(3, requests[:2]...)
+	round.HandleFailure(3)
 	round.AddCandidate(2)
 	round.answerRequests(3, round.advanceRound(false)...)
 	round.requireValue(3)
