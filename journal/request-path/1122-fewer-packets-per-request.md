@@ -23,6 +23,9 @@ Segments also fill the path's packets up to 6,000 bytes, which changes nothing a
 - Wrong guess: that a failed member's penalty would make later frames ask everyone. A forged answer that cannot be proven false earns no penalty, so every read took the slow way. A host now asks everyone for a time after the nearest have not sufficed.
   With a fixed 30 s, one pause of a busy gateway doubled its packets for that long (1120), so the time starts at 2 s and grows.
 - Not kept: counting a segment as late after half a round trip instead of an eighth, to get less parity on a busy machine. It showed no gain, and failed `TestParityFollowsLateSegments`.
+- Not kept: letting resumption tokens wait for the host's next packet, as watch statuses do. It delays the end of `Prefetch` by 50 ms, and six simulator scripts then failed: two of W6, and those of a skipped primary, an imitated slow link, view changes on slow disks and
+  a slow host link. No token is involved in what they test, so their bounds probably depend on when a script starts. That was not traced.
+- Two scripts failed once a host asked fewer members, and showed older weaknesses. An open frame never asked a member again that had reconnected. And on a host link of 500 kbit/s, a channel that moved in the middle of a long reply lost its allowance and moved again at once: 29 to 42 failovers, now about 9.
 - Not built: holding the replies after the quorum until the host's next packet. The router would take their late echoes for a slow gateway.
 
 ## The source of results
