@@ -251,6 +251,7 @@ func (s *sender) writeSegment(conn *transport.Conn, sent segment, byteCounter *a
 	s.frame = appendSegment(s.frame[:0], sent)
 	if err := conn.Send(&s.frame); err != nil {
 		s.closeLink(fmt.Errorf("write a stripe: %w", err))
+		return
 	}
 	s.sentSegmentCount.Add(1)
 	byteCounter.Add(uint64(len(s.frame)))
