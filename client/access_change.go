@@ -64,10 +64,13 @@ func (s *Session) ChangeAccess(ctx context.Context, change AccessChange) error {
 	if err := s.prepareScopes(ctx, slices.Compact(innerScopes), change.BatchTimeout); err != nil {
 		return err
 	}
-	if _, err := s.writeAccessBatches(ctx, append(grants, removals...), change.BatchTimeout); err != nil {
+	if _, err := s.writeAccessBatches(ctx, grants, change.BatchTimeout); err != nil {
 		return err
 	}
-	return s.completeRecipients(ctx, companiesByScope, change.BatchTimeout)
+	// A company without a usable wrapping key must not prevent the removals.
+	wrapErr := s.completeRecipients(ctx, companiesByScope, change.BatchTimeout)
+	_, err := s.writeAccessBatches(ctx, removals, change.BatchTimeout)
+	return errors.Join(wrapErr, err)
 }
 
 // sortByScope returns a copy in which the changes of a scope are consecutive, so that execution saves it once.

@@ -92,6 +92,9 @@ type Grant struct {
 type ScopedGrant struct {
 	Scope string `json:"scope"`
 	Grant
+	// IsIncomplete, in a result of ListGrants, reports that the grant was interrupted before its grantee's company had all
+	// data keys. Repeat it.
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
 }
 
 // NormalizeScope validates a scope and returns its canonical form: a company with a trailing slash, and a namespace

@@ -62,7 +62,12 @@ func (s *Session) listScopeGrants(ctx context.Context, scope, grantee string) (g
 		}
 		for _, entry := range result.ScopeGrants {
 			for _, grant := range entry.Grants {
-				grants = append(grants, ScopedGrant{Scope: entry.Scope, Grant: decodeGrant(grant)})
+				listed := ScopedGrant{Scope: entry.Scope, Grant: decodeGrant(grant)}
+				if len(entry.IncompleteRecipients) > 0 {
+					company, _ := s.client.trust.findPrincipalCompany(grant.Principal) // Execution validated it.
+					listed.IsIncomplete = slices.Contains(entry.IncompleteRecipients, company)
+				}
+				grants = append(grants, listed)
 			}
 		}
 		after = result.List.GetNextAfter()

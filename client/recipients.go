@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -75,8 +77,12 @@ func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[s
 			return nil
 		})
 	})
-	if err == nil {
-		err = runForScopes(ctx, slices.Sorted(maps.Keys(inherited)), func(ctx context.Context, scope string) error {
+	// A scope's recipient must stay incomplete until the scopes inside it have their wraps.
+	for _, scopes := range groupInnermostFirst(maps.Keys(inherited)) {
+		if err != nil {
+			break
+		}
+		err = runForScopes(ctx, scopes, func(ctx context.Context, scope string) error {
 			return s.saveMissingWraps(ctx, scope, inherited[scope], batchTimeout)
 		})
 	}
@@ -84,6 +90,19 @@ func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[s
 		return fmt.Errorf("%w: the change is saved, but earlier values may be unreadable for the grantee; repeat it, or rewrap the namespace: %v", ErrOutcomeUnknown, err)
 	}
 	return nil
+}
+
+// groupInnermostFirst puts each scope in a later group than all scopes inside it.
+func groupInnermostFirst(scopes iter.Seq[string]) (groups [wire.MaxScopeDepth + 2][]string) {
+	for scope := range scopes {
+		index := 0 // A key has no scope inside it.
+		if prefix := operation.ConvertToKeyOrPrefix(scope); strings.HasSuffix(prefix, "/") {
+			depth := strings.Count(prefix, "/") - 2
+			index = len(groups) - 1 - depth
+		}
+		groups[index] = append(groups[index], scope)
+	}
+	return groups
 }
 
 func (s *Session) saveMissingWraps(ctx context.Context, scope string, companies []string, batchTimeout time.Duration) error {

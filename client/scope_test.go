@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"strconv"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/accessfile"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -241,4 +244,42 @@ func TestValueThatIsUndeletedAfterFirstGrant(t *testing.T) {
 	require.Equal(t, byOwner, string(snapshot.Secrets[byOwner].Value))
 	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
 	c.requireNames(grantee, byGrantee)
+}
+
+func TestAccessPlanCompletesInterruptedGrants(t *testing.T) {
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	// The namespace itself has no data key.
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(c.openWorkload(0), client.PermissionRead)))
+	c.putNames(owner, testScope+"db")
+	c.requireWritten(owner.BlockIdentity(c.ctx, scopeNamespace, "spiffe://org4.example/"))
+	var content []byte
+	for grantee, scope := range map[string]string{"org2": scopeNamespace, "org3": testScope, "org4": testScope, "org5": testScope + "empty/"} {
+		content = fmt.Appendf(content, "[[grant]]\nscope = %q\ngrantee = %q\npermission = 'read'\n", scope, grantee)
+	}
+	file, err := accessfile.Parse(content, "org1", accessfile.ListCompanies(c.trust))
+	require.NoError(t, err)
+	buildPlan := func() *accessfile.Plan {
+		current, err := file.ReadCurrent(c.ctx, owner)
+		require.NoError(t, err)
+		plan, err := file.BuildPlan(current, false, time.Now())
+		require.NoError(t, err)
+		return plan
+	}
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	isGrant := func(body *wire.RequestBody) bool { return bytes.Contains(body.Transaction, []byte("org2.example")) }
+	c.SetScript(c.EditWrites(isGrant, func(*wire.ClientMessage, *wire.ReplicaMessage) *wire.ReplicaMessage {
+		cancel()
+		return nil
+	}), allMembers...)
+	require.ErrorIs(t, c.openOperator(0).ChangeAccess(ctx, buildPlan().BuildChange(0)), client.ErrOutcomeUnknown)
+	c.SetScript(nil, allMembers...)
+
+	plan := buildPlan()
+	require.Len(t, plan.IncompleteGrants, 3)
+	require.NoError(t, owner.ChangeAccess(c.ctx, plan.BuildChange(0)))
+	require.Zero(t, buildPlan().CountChanges())
+	c.requireNames(c.openWorkload(1), testScope+"db")
+	c.requireNames(c.openWorkload(2), testScope+"db")
 }

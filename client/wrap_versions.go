@@ -84,7 +84,9 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	}
 	if len(recipients) == 0 || w.versionCount == 0 {
 		w.remainingCount = 0
-		return nil
+		return w.saveRepair(ctx, &wire.RepairWraps{
+			Namespace: w.namespace, AccessVersion: record.AccessVersion, CompletedCompanies: w.incompleteCompanies,
+		})
 	}
 	batchSize, err := w.computeBatchSize(ctx, len(recipients))
 	if err != nil {
@@ -119,14 +121,20 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 	if batchSize == w.remainingCount && (w.isGrant || w.firstSkipErr == nil && skipErr == nil) {
 		repair.CompletedCompanies = w.incompleteCompanies
 	}
-	if len(repair.Wraps) > 0 || len(repair.CompletedCompanies) > 0 {
-		if _, err := w.session.writeOperations(ctx, w.namespace, &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}}); err != nil {
-			return err
-		}
+	if err := w.saveRepair(ctx, repair); err != nil {
+		return err
 	}
 	w.remainingCount -= batchSize
 	w.skippedCount, w.firstSkipErr = w.skippedCount+batchSize-uint64(len(ids)), cmp.Or(w.firstSkipErr, skipErr)
 	return nil
+}
+
+// saveRepair writes nothing for an empty repair.
+func (w *versionWrapper) saveRepair(ctx context.Context, repair *wire.RepairWraps) (err error) {
+	if len(repair.Wraps) > 0 || len(repair.CompletedCompanies) > 0 {
+		_, err = w.session.writeOperations(ctx, w.namespace, &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}})
+	}
+	return err
 }
 
 func (w *versionWrapper) readVersions(ctx context.Context) ([]uint64, error) {

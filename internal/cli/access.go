@@ -137,6 +137,7 @@ func printPlan(session *client.Session, call *invocation, plan *accessfile.Plan)
 	for _, change := range plan.ChangedGrants {
 		addLines("~", " (was "+describePermission(change.Previous)+")", change.ScopedGrant)
 	}
+	addLines("~", " (was interrupted)", plan.IncompleteGrants...)
 	addLines("-", "", plan.RemovedGrants...)
 	addLines("#", " (has expired)", plan.ExpiredGrants...)
 	if len(plan.KeptGrants) > 0 {
@@ -146,7 +147,8 @@ func printPlan(session *client.Session, call *invocation, plan *accessfile.Plan)
 		return call.printResult(plan, "%sNo changes", text.String())
 	}
 	return call.printResult(plan, "%sPlan: %d namespaces to create; %d grants to add, %d to change, %d to remove", text.String(),
-		len(plan.CreatedNamespaces), len(plan.AddedGrants), len(plan.ChangedGrants), len(plan.RemovedGrants))
+		len(plan.CreatedNamespaces), len(plan.AddedGrants), len(plan.ChangedGrants)+len(plan.IncompleteGrants),
+		len(plan.RemovedGrants))
 }
 
 func newExportAccessCommand() *cobra.Command {

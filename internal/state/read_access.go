@@ -59,11 +59,11 @@ func (q *queryEvaluator) buildKeyRecord(chain *scopeChain) *wire.Namespace {
 			if wraps := (&wire.WrapsRecord{}); q.loadRecord(buildWrapsKey(scope.name, version, recipient.Company, recipient.IsRecovery), wraps) {
 				recipient.CurrentWrap = wraps.Wraps[0].Ciphertext
 			}
-			recipient.IsIncomplete = slices.Contains(record.IncompleteRecipients, recipient.Company)
-			if chain.length > 1 {
-				recipient.IsIncomplete = q.mayLackWraps(scope, recipient.Company)
-			}
 		}
+	}
+	for _, recipient := range namespace.Recipients {
+		recipient.IsIncomplete = slices.Contains(record.IncompleteRecipients, recipient.Company) ||
+			(chain.length > 1 && q.mayLackWraps(scope, recipient.Company))
 	}
 	return namespace
 }

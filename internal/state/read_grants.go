@@ -68,7 +68,9 @@ func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResul
 			q.observeExpiry(grant.ExpiresAtNs)
 		}
 		if len(grants) > 0 {
-			result.ScopeGrants = append(result.ScopeGrants, &wire.ScopeGrants{Scope: string(key[1:]), Grants: grants})
+			entry := &wire.ScopeGrants{Scope: string(key[1:]), Grants: grants}
+			entry.IncompleteRecipients = q.selectRecipients(entry.Scope, record.IncompleteRecipients)
+			result.ScopeGrants = append(result.ScopeGrants, entry)
 		}
 		if budget.chargeRecord(len(key) + len(value)) {
 			result.List.NextAfter = string(key[1:])
@@ -77,6 +79,19 @@ func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResul
 	})
 	q.loadedValueBytes += budget.byteCount
 	return result
+}
+
+// selectRecipients drops those of companies that can receive no wrap of scope now, as under a block. It modifies companies.
+func (q *queryEvaluator) selectRecipients(scope string, companies []string) []string {
+	if len(companies) == 0 {
+		return nil
+	}
+	var chain scopeChain
+	name, _ := operation.ParseScope(scope) // Its creation validated it.
+	q.loadScopeChain(&chain, name, scope)
+	q.observeScopes(&chain)
+	recipients := q.listScopeRecipients(&chain)
+	return slices.DeleteFunc(companies, func(company string) bool { return !slices.Contains(recipients, company) })
 }
 
 // buildGrantVisibility returns the function that reports whether the reader may see a grant inside name.

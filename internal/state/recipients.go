@@ -67,7 +67,10 @@ func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, me
 	default:
 		record.RecipientCompanies = slices.Insert(record.RecipientCompanies, index, company)
 		addStalenessCount(record, 1) // The company has no wrap of an inner scope's key.
-		if len(wraps) == 0 && record.DataKeyStatus.Version > 0 && e.rules.Has(rules.RepairableWraps) {
+		if len(wraps) == 0 && len(record.DataKeyStatus.Commitment) == 0 && !hasScopes(record) {
+			return wire.Code_CODE_OK
+		}
+		if len(wraps) == 0 && e.rules.Has(rules.RepairableWraps) {
 			record.DataKeyStatus.IsStale = true // The company has no wrap of the current key.
 			record.IncompleteRecipients = slices.Compact(slices.Sorted(slices.Values(append(record.IncompleteRecipients, company))))
 			return wire.Code_CODE_OK

@@ -1698,11 +1698,12 @@ func (x *GrantListQuery) GetAfter() string {
 }
 
 type ScopeGrants struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"` // Sorted by principal.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Scope                string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Grants               []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`                                                         // Sorted by principal.
+	IncompleteRecipients []string               `protobuf:"bytes,3,rep,name=incomplete_recipients,json=incompleteRecipients,proto3" json:"incomplete_recipients,omitempty"` // The wraps that follow their grants, here or inside, are not all saved.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ScopeGrants) Reset() {
@@ -1745,6 +1746,13 @@ func (x *ScopeGrants) GetScope() string {
 func (x *ScopeGrants) GetGrants() []*Grant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *ScopeGrants) GetIncompleteRecipients() []string {
+	if x != nil {
+		return x.IncompleteRecipients
 	}
 	return nil
 }
@@ -3769,10 +3777,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0eGrantListQuery\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"M\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\x82\x01\n" +
 	"\vScopeGrants\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12(\n" +
-	"\x06grants\x18\x02 \x03(\v2\x10.heptad.v1.GrantR\x06grants\"T\n" +
+	"\x06grants\x18\x02 \x03(\v2\x10.heptad.v1.GrantR\x06grants\x123\n" +
+	"\x15incomplete_recipients\x18\x03 \x03(\tR\x14incompleteRecipients\"T\n" +
 	"\x10PermissionsQuery\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\asubject\x18\x02 \x01(\v2\x12.heptad.v1.SubjectR\asubject\"?\n" +

@@ -70,6 +70,8 @@ The review scans the scopes' records. At 0.14 s, an index by grantee is not wort
   The undelete's result now tells the client to save the value again, and a snapshot reports any remaining one as unreadable.
 - The same tester found that the grantee of one key could use neither `exec` nor `sync`, which list a prefix. They now take `--key`. Falling back to the key after a denial would have made a command's
   meaning depend on who runs it.
+- It also found that a repeated `access apply` skipped grants whose wraps were interrupted. A granted scope now stays marked until the scopes inside it have their wraps, and the list of grants shows that mark.
+  Looking for missing wraps instead would report a version without a valid wrap for ever.
 
 ## Limits
 

@@ -3,6 +3,7 @@ package accessfile
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -15,6 +16,8 @@ type Plan struct {
 	AddedGrants       []client.ScopedGrant `json:"added_grants,omitempty"`
 	ChangedGrants     []GrantChange        `json:"changed_grants,omitempty"`
 	RemovedGrants     []client.ScopedGrant `json:"removed_grants,omitempty"`
+	// IncompleteGrants match the file, but an interruption has left their grantees without some data keys.
+	IncompleteGrants []client.ScopedGrant `json:"incomplete_grants,omitempty"`
 	// KeptGrants are those in the cluster that the file omits and the plan does not remove.
 	KeptGrants []client.ScopedGrant `json:"kept_grants,omitempty"`
 	// ExpiredGrants are those in the file whose expiry time has passed.
@@ -62,6 +65,8 @@ func (f *File) BuildPlan(current Access, removesOmitted bool, now time.Time) (*P
 			plan.AddedGrants = append(plan.AddedGrants, grant)
 		case previous.Permission != grant.Permission || !previous.ExpiryTime.Equal(grant.ExpiryTime):
 			plan.ChangedGrants = append(plan.ChangedGrants, GrantChange{ScopedGrant: grant, Previous: previous.Grant})
+		case previous.IsIncomplete:
+			plan.IncompleteGrants = append(plan.IncompleteGrants, grant)
 		}
 	}
 	return plan, f.checkAddedGrants(plan.AddedGrants, current.Grants, hasNamespace)
@@ -93,13 +98,14 @@ func (f *File) checkAddedGrants(added, current []client.ScopedGrant, hasNamespac
 
 // CountChanges returns the number of namespaces and grants that the plan changes.
 func (p *Plan) CountChanges() int {
-	return len(p.CreatedNamespaces) + len(p.AddedGrants) + len(p.ChangedGrants) + len(p.RemovedGrants)
+	return len(p.CreatedNamespaces) + len(p.AddedGrants) + len(p.ChangedGrants) + len(p.IncompleteGrants) +
+		len(p.RemovedGrants)
 }
 
 // BuildChange returns the plan as an argument of client.Session.ChangeAccess.
 func (p *Plan) BuildChange(batchTimeout time.Duration) client.AccessChange {
 	change := client.AccessChange{CreateNamespaces: p.CreatedNamespaces, RemoveGrants: p.RemovedGrants, BatchTimeout: batchTimeout}
-	change.SetGrants = append(change.SetGrants, p.AddedGrants...)
+	change.SetGrants = slices.Concat(p.AddedGrants, p.IncompleteGrants)
 	for _, changed := range p.ChangedGrants {
 		change.SetGrants = append(change.SetGrants, changed.ScopedGrant)
 	}
