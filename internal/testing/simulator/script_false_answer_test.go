@@ -110,10 +110,13 @@ func TestR3OneAnswerFewerThanQuorumDecidesNothing(t *testing.T) {
 		sendAnswers(c, message.RequestId, stale)
 	})
 	host.blockedMembers = 1<<laggingMember - 1
-	read := s.startRead(host, buildGet(0))
-	require.NoError(t, s.RunFor(100*time.Millisecond), "P2 violated: q-1 stale answers decided a read")
-	require.Nil(t, read.Result)
-	require.Equal(t, 2, host.host.CancelRead(read.core))
+	// Only one member is asked for a frame's results. Over several frames, that is also one of the stale two.
+	for range 4 {
+		read := s.startRead(host, buildGet(0))
+		require.NoError(t, s.RunFor(time.Second), "P2 violated: q-1 stale answers decided a read")
+		require.Nil(t, read.Result)
+		require.Equal(t, 2, host.host.CancelRead(read.core))
+	}
 }
 
 func TestG2GatewayCannotChangeAnswers(t *testing.T) {

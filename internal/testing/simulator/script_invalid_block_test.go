@@ -43,7 +43,7 @@ func TestBlockOfPreviousEpochIsNotCommitted(t *testing.T) {
 
 // The liars know nothing of any particular defect: they change fields by reflection.
 func TestVariedProposalsStopNoCorrectReplica(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(250) {
 		options := DefaultOptions(4)
 		options.Seed, options.Liars = seed, []int{0}
 		s := New(options)

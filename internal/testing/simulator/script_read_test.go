@@ -66,7 +66,7 @@ func TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion(t *testing.T) {
 	startCopyingLaggingReplica(t, s)
 	s.BlockClients(0)
 	firstRead := s.startRead(s.clients[1], list)
-	require.NoError(t, s.RunFor(100*time.Millisecond))
+	require.NoError(t, s.RunFor(time.Second))
 	require.Positive(t, s.statistics.LieCount)
 	wasFirstReadAnswered := firstRead.Result != nil
 

@@ -52,15 +52,21 @@ func (d detector) requireKill(t *testing.T, overlayFlag string) {
 	t.Logf("killed by %s: %.400s", d.testName, strings.Join(strings.Fields(violation), " "))
 }
 
-// With -short, this omits the runs without a mutation, which `make test` includes, and the detectors that start
-// processes, whose result depends on the machine's load.
+func startsProcesses(d detector) bool { return d.packagePath == harnessPackage }
+
+// dependsOnChance reports a detector that can miss its mutant on a loaded machine, or after a change of the schedules.
+func dependsOnChance(d detector) bool {
+	return startsProcesses(d) || d.testName == "TestVariedProposalsStopNoCorrectReplica"
+}
+
+// With -short, this omits the runs without a mutation, which `make test` includes, and a mutation's additional
+// detectors that depend on chance.
 func TestMutantsAreKilled(t *testing.T) {
-	startsProcesses := func(d detector) bool { return d.packagePath == harnessPackage }
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) {
 			detectors := slices.Clone(mutation.detectors)
-			if testing.Short() {
-				detectors = slices.DeleteFunc(detectors, startsProcesses)
+			if testing.Short() && len(detectors) > 1 {
+				detectors = slices.DeleteFunc(detectors, dependsOnChance)
 			}
 			require.NotEmpty(t, detectors)
 			if !slices.ContainsFunc(detectors, startsProcesses) {
