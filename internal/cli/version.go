@@ -6,12 +6,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/internal/base/buildinfo"
-	"github.com/rivenmoor/heptad/internal/wire"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 )
 
 type versionRecord struct {
 	Version            string `json:"version"`
 	MaxProtocolVersion uint32 `json:"max_protocol_version"`
+	MinWireVersion     int    `json:"min_wire_version"`
+	MaxWireVersion     int    `json:"max_wire_version"`
 	GoVersion          string `json:"go_version"`
 	Platform           string `json:"platform"`
 }
@@ -25,7 +28,11 @@ func newBuildVersionCommand() *cobra.Command {
 	}
 	call := newOfflineInvocation(command)
 	command.RunE = func(*cobra.Command, []string) error {
-		record := versionRecord{Version: buildinfo.GetVersion(), MaxProtocolVersion: wire.MaxProtocolVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+		record := versionRecord{
+			Version: buildinfo.GetVersion(), MaxProtocolVersion: rules.MaxProtocolVersion,
+			MinWireVersion: transport.MinWireVersion, MaxWireVersion: transport.MaxWireVersion,
+			GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
+		}
 		return call.printResult(record, "heptad %s (protocol version %d, %s, %s)", record.Version, record.MaxProtocolVersion, record.GoVersion, record.Platform)
 	}
 	return command

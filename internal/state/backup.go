@@ -60,7 +60,7 @@ func ReadSummary(source mvcc.Reader) (Summary, error) {
 	clusterID, clusterErr := wire.ParseDigest(head.ClusterId)
 	blockDigest, blockErr := wire.ParseDigest(head.BlockDigest)
 	members, membersErr := membership.DecodeMemberList(encodedMembers)
-	if err := errors.Join(checkProtocolVersion(head), clusterErr, blockErr, membersErr); err != nil {
+	if err := errors.Join(getNextRules(head).CheckSupport(), clusterErr, blockErr, membersErr); err != nil {
 		return Summary{}, err
 	}
 	epoch, err := membership.DecodeEpoch(encodedEpoch, clusterID, members)

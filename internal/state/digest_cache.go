@@ -92,7 +92,7 @@ func (c *digestCache) findDigest(key string, sequence uint64) (digest wire.Diges
 	slot, keyTag := c.getSlot(maphash.String(hashSeed, key))
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	if slot.keyTag != keyTag {
+	if slot.keyTag != keyTag || sequence < c.firstSequence { // An earlier state may have other rules.
 		return wire.Digest{}, 0, false
 	}
 	entry := c.getEntry(slot)

@@ -139,7 +139,7 @@ func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainC
 	}
 }
 
-// Execute applies the next block. Any error but ErrUnexpectedBlock and ErrUnsupportedProtocol is
+// Execute applies the next block. Any error but ErrUnexpectedBlock and rules.ErrUnsupported is
 // a storage failure.
 func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	parent := m.latest.Load()
@@ -147,7 +147,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 		return nil, fmt.Errorf("%w: sequence=%d epoch=%d parent=%s, expected sequence=%d epoch=%d parent=%s",
 			ErrUnexpectedBlock, block.Sequence, block.Epoch, block.Parent, head.Sequence+1, head.Epoch.Number, head.Digest)
 	}
-	if err := checkProtocolVersion(parent.record); err != nil {
+	if err := parent.head.Rules.CheckSupport(); err != nil {
 		return nil, err
 	}
 	record := parent.record.CloneVT()
@@ -184,11 +184,19 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 		return nil, fmt.Errorf("execute block %d: %w", block.Sequence, e.err)
 	}
 
-	head := Head{Sequence: block.Sequence, Digest: block.Digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch}
+	head, rulesSequence := buildHead(record, block.Digest, epoch), parent.rulesSequence
+	if head.Rules != parent.head.Rules {
+		// The caches hold results of queries under the previous rules.
+		rulesSequence, e.cache, e.hasAdmissionChanged = head.Sequence, &accessCache{firstSequence: head.Sequence}, true
+		e.digests = growDigestCache(nil, m.database, head.Sequence)
+	}
 	e.changeIndex.addBlock(head.Sequence, e.changedNamespaces, e.changes)
 	m.commitMutex.Lock()
 	e.writes.batch.Commit(head.Sequence, head.Time)
-	m.latest.Store(&publishedState{head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains, digests: e.digests, derivedState: e.derivedState})
+	m.latest.Store(&publishedState{
+		head: head, record: record, version: m.database.GetLatestVersion(), cache: e.cache, chains: e.chains,
+		digests: e.digests, rulesSequence: rulesSequence, derivedState: e.derivedState,
+	})
 	m.commitMutex.Unlock()
 	for _, key := range e.removedOutcomeKeys {
 		e.outcomes.removeRecord(getOutcomeNumber(key))

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -219,9 +220,9 @@ func TestM9ReplacedRootVouchesForNothing(t *testing.T) {
 
 func TestM9UnsupportedProtocolVersionStopsExecution(t *testing.T) {
 	f := newGovernanceFixture(t, 4)
-	f.decide(buildProtocolChange(wire.MaxProtocolVersion + 1))
+	f.decide(buildProtocolChange(rules.MaxProtocolVersion + 1))
 	_, err := f.machine.Execute(f.buildBlock())
-	require.ErrorIs(t, err, ErrUnsupportedProtocol)
+	require.ErrorIs(t, err, rules.ErrUnsupported)
 	_, err = Open(f.store, f.Genesis)
 	require.ErrorContains(t, err, "install a newer heptad")
 }

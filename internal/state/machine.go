@@ -33,6 +33,15 @@ type Head struct {
 	// BlockEpoch is the epoch of that block, and Epoch that of the next.
 	BlockEpoch uint64
 	Epoch      *membership.Epoch
+	// Rules is the revision of the next block, and of queries.
+	Rules rules.Revision
+}
+
+func buildHead(record *wire.HeadRecord, digest wire.Digest, epoch *membership.Epoch) Head {
+	return Head{
+		Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch,
+		Rules: getNextRules(record),
+	}
 }
 
 // Machine executes blocks and answers queries. One goroutine calls Execute and FinishRestore; all
@@ -63,6 +72,8 @@ type publishedState struct {
 	// chains verifies against the member list of head.Epoch.
 	chains  *membership.ChainCache
 	digests *digestCache
+	// Every state from rulesSequence through head has head.Rules.
+	rulesSequence uint64
 	*derivedState
 }
 
@@ -124,7 +135,7 @@ func (m *Machine) loadLatestState() error {
 	case !bytes.Equal(record.ClusterId, m.genesis.ClusterID[:]):
 		return fmt.Errorf("%w: cluster_id=%x, expected %s", ErrWrongCluster, record.ClusterId, m.genesis.ClusterID)
 	}
-	if err := checkProtocolVersion(record); err != nil {
+	if err := getNextRules(record).CheckSupport(); err != nil {
 		return err
 	}
 	digest, digestErr := wire.ParseDigest(record.BlockDigest)
@@ -137,13 +148,14 @@ func (m *Machine) loadLatestState() error {
 		return fmt.Errorf("%w: %w", ErrCorruptState, err)
 	}
 	m.latest.Store(&publishedState{
-		chains:       epoch.NewChainCache(chainCacheSize),
-		head:         Head{Sequence: record.Sequence, Digest: digest, Time: record.TimeNs, BlockEpoch: record.BlockEpoch, Epoch: epoch},
-		digests:      growDigestCache(nil, m.database, record.Sequence),
-		derivedState: &derivedState{signers: &signerCache{}, outcomes: outcomes, changeIndex: newChangeIndex(record.ChangeLogHorizon, record.Sequence)},
-		record:       record,
-		version:      m.database.GetLatestVersion(),
-		cache:        &accessCache{firstSequence: record.Sequence},
+		chains:        epoch.NewChainCache(chainCacheSize),
+		head:          buildHead(record, digest, epoch),
+		rulesSequence: record.Sequence,
+		digests:       growDigestCache(nil, m.database, record.Sequence),
+		derivedState:  &derivedState{signers: &signerCache{}, outcomes: outcomes, changeIndex: newChangeIndex(record.ChangeLogHorizon, record.Sequence)},
+		record:        record,
+		version:       m.database.GetLatestVersion(),
+		cache:         &accessCache{firstSequence: record.Sequence},
 	})
 	return nil
 }

@@ -26,7 +26,7 @@ type recordReader struct {
 	cache *accessCache
 	// namespaces belongs to one block or one query, and may be nil.
 	namespaces *namespaceMemo
-	// rules is the revision of the executing block, or rules.Current for a query.
+	// rules is the revision of the executing block, or the one in force at the state that a query reads.
 	rules rules.Revision
 	// logTimeNs is 0 until getLogTime has loaded it, unless the reader's owner knows it.
 	logTimeNs int64

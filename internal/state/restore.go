@@ -37,6 +37,9 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	}
 	e := (&Machine{database: database, genesis: genesis}).newExecutor(genesis.Epoch, nil, nil, nil)
 	e.head, e.rules = e.loadHead(), max(e.rules, restore.Plan.GetRules())
+	if e.rules >= rules.Base { // A restore switches nothing on.
+		e.rules = getNextRules(e.head)
+	}
 	e.head.ClusterId, e.head.BlockDigest = genesis.ClusterID[:], genesis.ClusterID[:]
 	if restore.Plan.KeepsWithdrawals() {
 		e.skipForwardLeap(restore.Plan.TimeNs - e.head.TimeNs)

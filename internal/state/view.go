@@ -3,7 +3,6 @@ package state
 import (
 	"sync"
 
-	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 )
 
@@ -40,13 +39,16 @@ func (m *Machine) acquirePinnedView(owner mvcc.PinOwner, sequence uint64) (*stat
 		state.view = *view
 	}
 	state.latest = latest
-	state.recordReader = recordReader{rules: rules.Current, source: &state.view, members: latest.head.Epoch.MemberList, scratch: &state.ownScratch, namespaces: &state.ownMemo}
+	state.recordReader = recordReader{rules: latest.head.Rules, source: &state.view, members: latest.head.Epoch.MemberList, scratch: &state.ownScratch, namespaces: &state.ownMemo}
 	if state.view.Sequence == latest.head.Sequence {
 		state.logTimeNs = latest.head.Time
 	}
 	// The view is ahead of the head only inside FinishRestore.
 	if latest.cache.firstSequence <= state.view.Sequence && state.view.Sequence <= latest.head.Sequence {
 		state.cache = latest.cache
+	}
+	if state.view.Sequence < latest.rulesSequence || latest.head.Sequence < state.view.Sequence {
+		state.rules = getNextRules(state.loadHead())
 	}
 	return state, nil
 }

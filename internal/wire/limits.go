@@ -5,10 +5,6 @@ import "time"
 // FormatVersion is the version of every signed, hashed or stored message in this package.
 const FormatVersion = 1
 
-// MaxProtocolVersion is the highest version of the replicated rules that this build implements. A
-// cluster starts at 1, and q companies switch on a later one (M9).
-const MaxProtocolVersion = 1
-
 // MaxHealthyLag is how many blocks a replica may lag and still be reported as ready.
 const MaxHealthyLag = 256
 

@@ -83,7 +83,7 @@ type Block struct {
 	TimeNs        int64                  `protobuf:"varint,5,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"`
 	Requests      [][]byte               `protobuf:"bytes,6,rep,name=requests,proto3" json:"requests,omitempty"` // Encoded Request messages.
 	// Selects the rules that execute the block, so that a log replays to the same results in every
-	// later build. Zero in blocks of format version 1, otherwise wire.BlockRulesRevision.
+	// later build. Package rules lists the revisions.
 	RulesRevision uint32 `protobuf:"varint,7,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
 	// The primary's wall clock has recently stepped, so a leap of time_ns may be an error (O8).
 	FollowsClockStep bool `protobuf:"varint,8,opt,name=follows_clock_step,json=followsClockStep,proto3" json:"follows_clock_step,omitempty"`
@@ -1016,6 +1016,7 @@ type Status struct {
 	UnreachableMembers uint64 `protobuf:"varint,40,opt,name=unreachable_members,json=unreachableMembers,proto3" json:"unreachable_members,omitempty"` // Bit i is set if the sender does not hear member i (V1).
 	MissingLogBytes    uint64 `protobuf:"varint,32,opt,name=missing_log_bytes,json=missingLogBytes,proto3" json:"missing_log_bytes,omitempty"`        // The size of the retained blocks after the receiver's committed_sequence (C2).
 	HasLogBacklog      bool   `protobuf:"varint,33,opt,name=has_log_backlog,json=hasLogBacklog,proto3" json:"has_log_backlog,omitempty"`              // The sender has yet to request much of the log, and needs no proposals (O9).
+	RulesRevision      uint32 `protobuf:"varint,120,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`               // Of the block after executed_sequence (M9).
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1230,6 +1231,13 @@ func (x *Status) GetHasLogBacklog() bool {
 		return x.HasLogBacklog
 	}
 	return false
+}
+
+func (x *Status) GetRulesRevision() uint32 {
+	if x != nil {
+		return x.RulesRevision
+	}
+	return 0
 }
 
 // LogRequest asks for committed blocks (C1).
@@ -2048,7 +2056,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
 	"isReleased\x12&\n" +
-	"\x0flater_log_bytes\x18\x04 \x01(\x04R\rlaterLogBytes\"\xb3\b\n" +
+	"\x0flater_log_bytes\x18\x04 \x01(\x04R\rlaterLogBytes\"\xda\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +
@@ -2080,7 +2088,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x13leased_log_sequence\x18\x1f \x01(\x04R\x11leasedLogSequence\x12/\n" +
 	"\x13unreachable_members\x18( \x01(\x04R\x12unreachableMembers\x12*\n" +
 	"\x11missing_log_bytes\x18  \x01(\x04R\x0fmissingLogBytes\x12&\n" +
-	"\x0fhas_log_backlog\x18! \x01(\bR\rhasLogBacklog\"u\n" +
+	"\x0fhas_log_backlog\x18! \x01(\bR\rhasLogBacklog\x12%\n" +
+	"\x0erules_revision\x18x \x01(\rR\rrulesRevision\"u\n" +
 	"\n" +
 	"LogRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12#\n" +

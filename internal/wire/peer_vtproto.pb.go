@@ -402,6 +402,7 @@ func (m *Status) CloneVT() *Status {
 	r.UnreachableMembers = m.UnreachableMembers
 	r.MissingLogBytes = m.MissingLogBytes
 	r.HasLogBacklog = m.HasLogBacklog
+	r.RulesRevision = m.RulesRevision
 	if rhs := m.Checkpoints; rhs != nil {
 		tmpContainer := make([]*Checkpoint, len(rhs))
 		for k, v := range rhs {
@@ -1317,6 +1318,9 @@ func (this *Status) EqualVT(that *Status) bool {
 		return false
 	}
 	if this.UnreachableMembers != that.UnreachableMembers {
+		return false
+	}
+	if this.RulesRevision != that.RulesRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2891,6 +2895,13 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RulesRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulesRevision))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.UnreachableMembers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableMembers))
 		i--
@@ -4261,6 +4272,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.UnreachableMembers != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableMembers))
+	}
+	if m.RulesRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RulesRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7301,6 +7315,25 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnreachableMembers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
+			}
+			m.RulesRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesRevision |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11516,6 +11549,25 @@ func (m *Status) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnreachableMembers |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RulesRevision", wireType)
+			}
+			m.RulesRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RulesRevision |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -15,3 +15,4 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [0722-killed-writes-left-keys-in-temporary-files](0722-killed-writes-left-keys-in-temporary-files.md) | A killed write left a private key in a hidden file for good |
 | [0870-fixtures-of-v0.3.0](0870-fixtures-of-v0.3.0.md) | Fixtures of v0.3.0 |
 | [1092-chart-and-reloading](1092-chart-and-reloading.md) | The chart, its volumes, and SIGHUP |
+| [1100-rolling-upgrades](1100-rolling-upgrades.md) | Rolling upgrades |

@@ -128,7 +128,7 @@ func TestNewerFormatsAreRefusedByName(t *testing.T) {
 
 	ownerPath := filepath.Join(f.replica.DataDirectory, "current", "OWNER")
 	owner := readFile(t, ownerPath)
-	owner[8] = byte(rules.Current + 1)
+	owner[8] = byte(rules.Base + 1)
 	checksumOffset := len(owner) - 4
 	binary.LittleEndian.PutUint32(owner[checksumOffset:], crc32.Checksum(owner[:checksumOffset], crc32.MakeTable(crc32.Castagnoli)))
 	require.NoError(t, os.WriteFile(ownerPath, owner, 0o600))
@@ -136,6 +136,6 @@ func TestNewerFormatsAreRefusedByName(t *testing.T) {
 	require.ErrorIs(t, err, wire.ErrFormatVersion)
 	require.NotErrorIs(t, err, diskfile.ErrCorrupt, "a replica would move a corrupt directory aside")
 	require.ErrorContains(t, err, fmt.Sprintf(
-		"OWNER: unsupported format version: file has version %d, this build reads version %d", rules.Current+1, rules.Current))
+		"OWNER: unsupported format version: file has version %d, this build reads version %d", rules.Base+1, rules.Base))
 	require.Equal(t, owner, readFile(t, ownerPath))
 }

@@ -92,7 +92,7 @@ func (c *Company) buildPlan(source *File, now time.Time) *wire.RestorePlan {
 	plan := &wire.RestorePlan{
 		FormatVersion: wire.FormatVersion, PreviousClusterId: c.genesis.ClusterID[:], OriginClusterId: originID[:],
 		MemberList: c.trust.Members.Encoded, Parameters: c.genesis.Message.Parameters,
-		Sequence: sequence, StateDigest: source.manifest.Digest[:], TimeNs: now.UnixNano(), RulesRevision: uint32(rules.Current),
+		Sequence: sequence, StateDigest: source.manifest.Digest[:], TimeNs: now.UnixNano(), RulesRevision: uint32(rules.Base),
 	}
 	if sequence > source.Sequence {
 		plan.LockedBlockDigest = digest[:]

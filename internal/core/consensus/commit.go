@@ -130,6 +130,7 @@ func (c *Core) commitDecision(decision Decision) {
 	}
 	c.backlog.blocks, c.backlog.cost = append(c.backlog.blocks, decision.Blocks...), c.backlog.cost+sumCosts(decision.Blocks)
 	c.setHead(Head{Reference: getBlockReference(last), Time: last.Time, Commit: decision.Commit, hasMembershipCommands: last.HasMembershipCommands()})
+	c.RaiseRules(last.Rules)
 	c.HandleDecision(decision)
 	c.saveDecision(decision.Commit, last)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -67,6 +68,8 @@ type Core struct {
 	members *membership.MemberList
 	// signer holds the member's active key in epoch, and is nil while the replica must not vote.
 	signer signature.Signer
+	// minRules is the highest revision that RaiseRules has taken.
+	minRules rules.Revision
 	// hasEnded reports that head is an executed barrier.
 	hasEnded bool
 	// isPaused blocks commits while the caller replaces the state with a snapshot.

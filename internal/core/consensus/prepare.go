@@ -152,7 +152,7 @@ func (c *Core) prepareBlocks() {
 			c.requireBlock(getBallotBlock(proposal.Ballot))
 			return
 		}
-		if !c.isValidChild(block, c.getLastBlockTime(window)) {
+		if !c.isValidChild(block, c.getLastBlockTime(window), c.getChildRules(window)) {
 			return
 		}
 		c.observeProposal(block)
@@ -212,15 +212,15 @@ func (c *Core) getLastBlockTime(window []*operation.Block) int64 {
 }
 
 // isValidChild checks the parent (O2), rules and signatures (O3), cost (O1) and time (O8) of a proposed block.
-func (c *Core) isValidChild(block *operation.Block, parentTime int64) bool {
+func (c *Core) isValidChild(block *operation.Block, parentTime int64, expectedRules rules.Revision) bool {
 	if block.Parent != c.voting.anchor.Digest {
 		c.rejectProposal("O2", fmt.Errorf("block %d is not a child of the last prepared block", block.Sequence))
 		return false
 	}
 	// Only a view's tip and its ancestors can have earlier rules, and they do not pass here. So no
 	// such block follows one with the current rules.
-	if block.Rules != rules.Current {
-		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=%d, expected %d", block.Sequence, block.Rules, rules.Current))
+	if block.Rules != expectedRules {
+		c.rejectProposal("O3", fmt.Errorf("block %d has rules_revision=%d, expected %d", block.Sequence, block.Rules, expectedRules))
 		return false
 	}
 	// The block is kept: a quorum may have locked it under rules revision 1, which did not verify every signature (W6).

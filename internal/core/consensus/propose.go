@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,7 +19,7 @@ func (c *Core) proposeBlock() {
 		return
 	}
 	header := operation.BlockHeader{
-		Rules:    rules.Current,
+		Rules:    c.getChildRules(window),
 		Epoch:    c.epoch.Number,
 		Sequence: c.voting.anchor.Sequence + 1,
 		Parent:   c.voting.anchor.Digest,

@@ -16,7 +16,7 @@ type spareRequests struct {
 
 // keepSpareRequests takes a block from member that the replica does not store.
 func (c *Core) keepSpareRequests(member int, block *operation.Block) {
-	if block.HasInvalidSignature || block.Rules != rules.Current {
+	if block.HasInvalidSignature || block.Rules < rules.Base {
 		return
 	}
 	spare, isCharged := &c.peers[member].spare, false

@@ -101,6 +101,7 @@ func (n *Node) finishBatch(batch []executedBlock) {
 		changes := &n.effects.Changes
 		changes.Keys, changes.AccessScopes = append(changes.Keys, executed.ChangedKeys...), append(changes.AccessScopes, executed.AccessScopes...)
 		wasBehind := n.core.IsBehindRestoredLock()
+		n.core.RaiseRules(executed.Head.Rules)
 		n.core.HandleExecution(executed.block, isBarrier)
 		if wasBehind {
 			n.updateVoting()

@@ -144,6 +144,10 @@ func (n *Node) advance() {
 		return
 	}
 	n.expireBindings()
+	if err := n.core.CheckRulesSupport(); err != nil {
+		n.fail(err)
+		return
+	}
 	if n.core.CanStartNextEpoch(n.recovery.isRecovering) {
 		n.core.StartEpoch(n.execution.head.Epoch)
 		n.adoptEpoch()

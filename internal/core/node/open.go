@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -145,6 +146,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
 	}
+	n.core.RaiseRules(head.Rules)
 	if memberCount := n.core.GetMembers().GetMemberCount(); n.self < 0 || n.self >= memberCount {
 		return fmt.Errorf("member index %d is outside the member list of %d entries", n.self, memberCount)
 	}
@@ -183,7 +185,9 @@ func (r *walReplay) applyRecord(record *wire.Record) error {
 	case *wire.Record_Block:
 		// This replica verified the block before it logged it.
 		block, err := operation.DecodeCommittedBlock(body.Block, r.node.genesis.ClusterID)
-		if err != nil {
+		if errors.Is(err, rules.ErrUnsupported) { // The log is intact, and a later build reads it.
+			return err
+		} else if err != nil {
 			return fmt.Errorf("%w: %w", ErrCorruptLog, err)
 		}
 		r.blocks, r.blocksByDigest[block.Digest], sequence = append(r.blocks, block), block, block.Sequence

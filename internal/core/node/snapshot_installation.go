@@ -64,6 +64,7 @@ func (n *Node) finishInstallation(snapshot *mvcc.Snapshot, head state.Head, bloc
 		n.outbox.Notify(NoticeStateRepaired, n.self, "C7", detail)
 	}
 	isBarrier := head.Epoch.Number != head.BlockEpoch
+	n.core.RaiseRules(head.Rules)
 	n.skipExecution(head.Sequence, isBarrier)
 	n.fetcher.FinishTransfer()
 	n.execution.head, n.execution.skippedSequence = head, head.Sequence

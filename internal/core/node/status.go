@@ -106,6 +106,7 @@ func (n *Node) sendStatuses() {
 			HasTip:             n.core.HasTip(),
 			CommittedSequence:  n.execution.releasedSequence,
 			ExecutedSequence:   n.execution.head.Sequence,
+			RulesRevision:      uint32(n.execution.head.Rules),
 			LogStartSequence:   n.log.GetBaseSequence() + 1,
 			Checkpoints:        checkpoints,
 			IsRecovering:       n.isAwaitingReplacement(),

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -20,17 +19,17 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Protocol is a kind of connection. Its value is the ALPN name, which carries the format version.
+// Protocol is a kind of connection. Its ALPN name is its value, a slash and the wire version.
 type Protocol string
 
 // Protocols.
 const (
-	ClientProtocol Protocol = "heptad-client/4"
-	PeerProtocol   Protocol = "heptad-peer/4"
-	IssuerProtocol Protocol = "heptad-issuer/3"
+	ClientProtocol Protocol = "heptad-client"
+	PeerProtocol   Protocol = "heptad-peer"
+	IssuerProtocol Protocol = "heptad-issuer"
 	// GatewayProtocol joins a host with a gateway, and LinkProtocol a gateway with a replica.
-	GatewayProtocol Protocol = "heptad-gateway/1"
-	LinkProtocol    Protocol = "heptad-link/1"
+	GatewayProtocol Protocol = "heptad-gateway"
+	LinkProtocol    Protocol = "heptad-link"
 )
 
 // AnyMember lets NewClientConfig accept the server of any company.
@@ -57,31 +56,26 @@ func NewCertificate(privateKey crypto.Signer, chain *wire.CertificateChain) *tls
 // handshake, so a renewed certificate takes effect at once. Clients prove who they are in band.
 // The listener also speaks others, and Conn.GetProtocol tells them apart.
 func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate, others ...Protocol) *tls.Config {
-	otherConfigs := map[string]*tls.Config{}
-	for _, other := range others {
-		otherConfigs[string(other)] = NewServerConfig(other, getCertificate)
-	}
-	config := newConfig(protocol)
-	config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }
-	config.VerifyConnection = protocol.checkNegotiated
-	// A client of another version fails its own checkNegotiated, which names the cause. A TLS alert would not.
-	withoutProtocol := config.Clone()
-	withoutProtocol.NextProtos = nil
+	return ownVersions.newServerConfig(append([]Protocol{protocol}, others...), getCertificate)
+}
+
+func (r versionRange) newServerConfig(protocols []Protocol, getCertificate func() *tls.Certificate) *tls.Config {
+	config := newConfig(nil)
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if accepted, isLimited := hello.Conn.(*socket); isLimited {
 			if err := accepted.reader.(*limitedHandshake).waitForAdmission(hello); err != nil {
 				return nil, err
 			}
 		}
-		if slices.Contains(hello.SupportedProtos, string(protocol)) {
-			return nil, nil
+		name, err := r.selectName(protocols, hello.SupportedProtos)
+		selected := newConfig(nil)
+		if name != "" {
+			selected.NextProtos = []string{name}
 		}
-		for _, name := range hello.SupportedProtos {
-			if other := otherConfigs[name]; other != nil {
-				return other, nil
-			}
-		}
-		return withoutProtocol, nil
+		selected.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }
+		// The handshake fails only after the dialer has received name, which gives it the cause. A TLS alert would not.
+		selected.VerifyConnection = func(tls.ConnectionState) error { return err }
+		return selected, nil
 	}
 	return config
 }
@@ -89,6 +83,10 @@ func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate, 
 // NewClientConfig returns the TLS configuration for dialing one member. The server's certificate
 // must chain to that member's root and have the role that serves protocol. Host names are ignored.
 func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member int) *tls.Config {
+	return ownVersions.newClientConfig(protocol, chains, member)
+}
+
+func (r versionRange) newClientConfig(protocol Protocol, chains membership.ChainVerifier, member int) *tls.Config {
 	roles := []pki.Role{pki.RoleReplicaChannel}
 	switch protocol {
 	case IssuerProtocol:
@@ -97,10 +95,10 @@ func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member 
 		roles = append(roles, pki.RoleGateway)
 	default:
 	}
-	config := newConfig(protocol)
+	config := newConfig(r.buildOffer(protocol))
 	config.InsecureSkipVerify = true // VerifyConnection replaces the check of host names and system roots.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if err := protocol.checkNegotiated(state); err != nil {
+		if err := r.checkSelection(protocol, state.NegotiatedProtocol); err != nil {
 			return err
 		}
 		chain := &wire.CertificateChain{}
@@ -119,24 +117,14 @@ func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member 
 	return config
 }
 
-func newConfig(protocol Protocol) *tls.Config {
+func newConfig(names []string) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{string(protocol)},
+		NextProtos:                  names,
 		SessionTicketsDisabled:      true, // Resumption would outlive certificates.
 		DynamicRecordSizingDisabled: true,
 	}
 }
-
-func (p Protocol) checkNegotiated(state tls.ConnectionState) error {
-	if state.NegotiatedProtocol != string(p) {
-		return fmt.Errorf("%w: got %q, expected %q", ErrWrongProtocol, state.NegotiatedProtocol, p)
-	}
-	return nil
-}
-
-// GetProtocol returns the protocol that the handshake has selected.
-func (c *Conn) GetProtocol() Protocol { return Protocol(c.tls.ConnectionState().NegotiatedProtocol) }
 
 // Dial connects to address and completes the handshake. ctx bounds both, and nothing afterwards.
 func Dial(ctx context.Context, address string, config *tls.Config, options Options) (*Conn, error) {

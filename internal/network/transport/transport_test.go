@@ -76,8 +76,8 @@ func requireFrame(t testing.TB, conn *Conn) []byte {
 func TestHandshakeRejectsWrongServer(t *testing.T) {
 	company := testCluster.Companies[0]
 	otherCluster := pkitest.NewCluster(pkitest.Options{Seed: 1, Time: time.Now()})
-	withoutProtocol := newServerConfig(ClientProtocol, issueChannelKey(0))
-	withoutProtocol.NextProtos, withoutProtocol.VerifyConnection = nil, nil
+	channelKey := issueChannelKey(0)
+	withoutProtocol := &tls.Config{Certificates: []tls.Certificate{*NewCertificate(channelKey.PrivateKey, channelKey.Chain)}}
 	for name, test := range map[string]struct {
 		config   *tls.Config
 		expected error

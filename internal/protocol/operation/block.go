@@ -140,7 +140,7 @@ func parseBlockHeader(encoded []byte) (BlockHeader, [][]byte, error) {
 	case err != nil:
 		return BlockHeader{}, nil, fmt.Errorf("%w: parent: %w", ErrInvalidBlock, err)
 	case rules.Revision(message.RulesRevision) > rules.Current:
-		return BlockHeader{}, nil, fmt.Errorf("%w: rules_revision=%d, highest supported %d", ErrInvalidBlock, message.RulesRevision, rules.Current)
+		return BlockHeader{}, nil, fmt.Errorf("%w: %w", ErrInvalidBlock, rules.Revision(message.RulesRevision).CheckSupport())
 	case len(message.Requests) > wire.MaxBlockRequestCount:
 		return BlockHeader{}, nil, fmt.Errorf("%w: %d requests, limit %d", ErrInvalidBlock, len(message.Requests), wire.MaxBlockRequestCount)
 	}

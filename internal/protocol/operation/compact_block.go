@@ -41,9 +41,9 @@ func DecodeCompactBlock(encoded []byte, clusterID wire.Digest, verifier *signatu
 	if err != nil {
 		return nil, err
 	}
-	// The omitted requests were parsed under the current rules.
-	if header.Rules != rules.Current {
-		return nil, fmt.Errorf("%w: a compact block has rules_revision=%d, expected %d", ErrInvalidBlock, header.Rules, rules.Current)
+	// The omitted requests were parsed under rules.Current. Every revision from rules.Base on parses them alike.
+	if header.Rules < rules.Base {
+		return nil, fmt.Errorf("%w: a compact block has rules_revision=%d, expected at least %d", ErrInvalidBlock, header.Rules, rules.Base)
 	}
 	block := &CompactBlock{BlockHeader: header, Requests: make([]*Request, len(entries)), Digests: make([]wire.Digest, len(entries)), EncodedBytes: len(encoded)}
 	var signatures []signature.Entry

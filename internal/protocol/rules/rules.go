@@ -2,6 +2,8 @@
 //
 // A block executes under the revision that it stores, in every later build, because its outcomes may have been
 // confirmed. So each change to execution is a Feature of Current, and the code keeps the earlier behavior.
+// Until the switch, the previous release executes the same blocks and answers the same queries. So a new field,
+// operation or query must behave as an unknown one under the revisions that lack its Feature.
 package rules
 
 import "github.com/rivenmoor/heptad/internal/wire"
@@ -16,7 +18,9 @@ const (
 	Revision2 Revision = 2 // v0.3.0
 	Revision3 Revision = 3
 
-	// Current is the revision of the blocks that this build proposes, and the highest that it executes.
+	// Base is the revision of the blocks that replicas propose until q companies switch on a later one. It never changes.
+	Base = Revision3
+	// Current is the highest revision that this build executes.
 	Current = Revision3
 )
 

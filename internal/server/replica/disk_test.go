@@ -118,7 +118,7 @@ func TestReplicaMakesEarlierReleasesRefuseItsDirectory(t *testing.T) {
 	require.NoError(t, c.replicas[0].stop())
 	path := filepath.Join(c.Companies[0].Replica.DataDirectory, "current", "OWNER")
 	const magic = "HEPTADOW"
-	payload, _, _, err := diskfile.DecodeEnvelopeUpTo(magic, uint32(rules.Current), disktest.MustReadFile(t, vfs.Default, path))
+	payload, _, _, err := diskfile.DecodeEnvelopeUpTo(magic, uint32(rules.Base), disktest.MustReadFile(t, vfs.Default, path))
 	require.NoError(t, err)
 	require.NoError(t, diskfile.WriteFileAtomically(vfs.Default, path, diskfile.EncodeEnvelope(magic, 1, payload)))
 

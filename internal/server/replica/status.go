@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -62,7 +63,7 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 		TlsHandshakeCount:     r.monitor.handshakeCount.Load(),
 		ClientConnectionCount: uint64(r.monitor.clientConnectionCount.Load()),
 		SessionCount:          uint64(r.frontend.Counters.SessionCount.Load()),
-		MaxProtocolVersion:    wire.MaxProtocolVersion,
+		MaxProtocolVersion:    rules.MaxProtocolVersion,
 		BuildVersion:          buildinfo.GetVersion(),
 		Counters:              r.listCounters(),
 	}

@@ -35,8 +35,9 @@ const (
 	corruptionFileName      = "CORRUPT"
 
 	ownerMagic = "HEPTADOW"
-	// ownerVersion keeps out a build with earlier execution rules, which would misread the WAL's blocks.
-	ownerVersion = uint32(rules.Current)
+	// ownerVersion keeps out the builds before rules.Base, which would misread the WAL's blocks. Later builds refuse a
+	// block whose rules they lack, so they share a directory until the cluster switches.
+	ownerVersion = uint32(rules.Base)
 )
 
 var (

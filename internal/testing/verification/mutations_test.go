@@ -102,7 +102,7 @@ var protocolMutations = []mutation{
 	},
 	{
 		name:      "new_block_with_original_rules_prepared",
-		edits:     []edit{{"internal/core/consensus/prepare.go", "if block.Rules != rules.Current {", "if false {"}},
+		edits:     []edit{{"internal/core/consensus/prepare.go", "if block.Rules != expectedRules {", "if false {"}},
 		detectors: []detector{{simulatorPackage, "TestVariedProposalsStopNoCorrectReplica", "its rules revision is below"}},
 	},
 	{

@@ -9,8 +9,8 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestPowersOfCompanies(t *testing.T) {
@@ -115,7 +115,7 @@ func testQuotaAndProtocolVersion(c *cluster) {
 	_, err := c.OpenSession(3).Commit(endtoend.NewContext(c.t), puts...)
 	require.ErrorIs(c.t, err, client.ErrQuotaExceeded)
 
-	require.EqualValues(c.t, wire.MaxProtocolVersion, c.GetStatus().Members[0].MaxProtocolVersion)
+	require.EqualValues(c.t, rules.MaxProtocolVersion, c.GetStatus().Members[0].MaxProtocolVersion)
 	require.Contains(c.t, c.requireExitStatus(exitUsage, 0, "proposal", "protocol", "99"), "upgrade it first")
 }
 
