@@ -52,7 +52,7 @@ func (i *invocation) printBackup(info backup.Info, verb string) error {
 }
 
 func newCreateBackupCommand() *cobra.Command {
-	return newSessionCommand(&cobra.Command{
+	command := &cobra.Command{
 		Use:   "create FILE",
 		Short: "Write a backup that a quorum certifies",
 		Long: `Have every replica take a checkpoint now, collect a quorum's signatures on it, and stream it from
@@ -60,7 +60,9 @@ your company's replica into FILE, which must not exist. It needs an operator. Th
 --timeout applies to the signatures and to the wait for each next chunk.`,
 		Example: "  heptad backup create monday.backup",
 		Args:    requireOutputArgument,
-	}, func(_ context.Context, session *client.Session, call *invocation) error {
+	}
+	metricsPath := command.Flags().String("metrics-file", "", "after a success, write the backup's time to `FILE` for Prometheus")
+	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		settings, err := config.LoadClient(call.configPath)
 		if err != nil {
 			return newConfigError(err)
@@ -69,8 +71,23 @@ your company's replica into FILE, which must not exist. It needs an operator. Th
 		if err != nil {
 			return classifyProvisioningError(err)
 		}
-		return call.printBackup(info, "Created")
+		if err := call.printBackup(info, "Created"); err != nil || *metricsPath == "" {
+			return err
+		}
+		return writeBackupMetrics(*metricsPath, call.arguments[0], info.Time)
 	})
+}
+
+// writeBackupMetrics writes a file for the textfile collector of node_exporter.
+func writeBackupMetrics(path, backupPath string, backupTime time.Time) error {
+	const name = "heptad_backup_timestamp_seconds"
+	existing, _ := os.Stat(path) // SameFile is false for nil.
+	created, _ := os.Stat(backupPath)
+	if os.SameFile(existing, created) {
+		return newUsageError("--metrics-file %s is the backup, which was kept", path)
+	}
+	content := fmt.Appendf(nil, "# HELP %[1]s Log time of the last saved backup.\n# TYPE %[1]s gauge\n%[1]s %[2]d\n", name, backupTime.Unix())
+	return config.WriteFile(path, content, config.PublicFileMode)
 }
 
 func newVerifyBackupCommand() *cobra.Command {

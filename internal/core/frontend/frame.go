@@ -257,6 +257,7 @@ func (j *frameJob) replyToClient(answer *wire.FrameAnswer, err error, effects *E
 		parts.QueueDelayMs = j.queueDelayMs
 		err = c.queueBoundReply(j.epoch, &parts.ReplicaMessage, effects)
 	}
+	c.observeFrame(FinishedFrame{Duration: effects.Now.Sub(j.arrivalTime)}, err)
 	if err != nil {
 		c.QueueRefusal(j.requestID, err, effects)
 	}

@@ -121,6 +121,8 @@ type Config struct {
 	RunsJobsInline bool
 	// ConnectionLimit bounds the authenticated connections.
 	ConnectionLimit int
+	// ObserveFrame, if not nil, must not block.
+	ObserveFrame func(FinishedFrame)
 }
 
 // Counters count from the creation of a Server, except SessionCount, which is the number of open sessions.

@@ -226,6 +226,7 @@ func (s *Server) expireWaiters(effects *Effects) {
 }
 
 func (w writeWaiter) finish(refusal error, effects *Effects) {
+	w.connection.observeFrame(FinishedFrame{IsWrite: true, Duration: writeWaitTimeout - w.deadline.Sub(effects.Now)}, refusal)
 	if refusal != nil {
 		w.connection.QueueRefusal(w.requestID, refusal, effects)
 	}

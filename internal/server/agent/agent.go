@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
 )
@@ -106,6 +108,8 @@ type Agent struct {
 	isAborting  atomic.Bool
 	// checksHost is false where DNS rebinding cannot occur: under TLS, and on a Unix socket.
 	checksHost bool
+
+	requestDurations *prometheus.HistogramVec
 }
 
 // Listen opens the listener, and then writes the token files, so their existence signals readiness.
@@ -218,7 +222,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ConnContext:       attachConnection,
 		ConnState:         recordConnectionState,
-		Handler:           http.HandlerFunc(a.handleRequest),
+		Handler:           a.buildHandler(),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      10 * time.Minute,

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
@@ -32,8 +35,9 @@ func (a *Agent) startMonitoring() (stop func(), err error) {
 			return nil, fmt.Errorf("%w: metrics address: %w", config.ErrInvalid, err)
 		}
 	}
+	a.requestDurations = monitoring.NewRequestDurations("agent", "Time to answer a request, by HTTP method and status code.", "method", "code")
 	return monitoring.Start(config.Monitoring{MetricsAddress: a.config.MetricsAddress}, monitoring.Process{
-		Collectors:    []prometheus.Collector{prometheus.CollectorFunc(a.collectMetrics)},
+		Collectors:    []prometheus.Collector{prometheus.CollectorFunc(a.collectMetrics), a.requestDurations},
 		CheckLiveness: func(context.Context) error { return nil },
 		CheckReadiness: func(context.Context) error {
 			if a.checkHealth() != nil { // The cause can name a workload, so only the log has it.
@@ -42,6 +46,21 @@ func (a *Agent) startMonitoring() (stop func(), err error) {
 			return nil
 		},
 	}, a.logger)
+}
+
+// buildHandler returns handleRequest, timed if the agent serves metrics. The duration of a WebSocket is no latency.
+func (a *Agent) buildHandler() http.HandlerFunc {
+	if a.config.MetricsAddress == "" {
+		return a.handleRequest
+	}
+	handleTimedRequest := promhttp.InstrumentHandlerDuration(a.requestDurations, http.HandlerFunc(a.handleRequest))
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if strings.EqualFold(request.Header.Get("Upgrade"), "websocket") {
+			a.handleRequest(writer, request)
+		} else {
+			handleTimedRequest(writer, request)
+		}
+	}
 }
 
 func (a *Agent) collectMetrics(metrics chan<- prometheus.Metric) {

@@ -47,7 +47,7 @@ func (r *replica) openFrontend() {
 	r.driver = &frontendDriver{replica: r, workerPool: pool, outcomes: make(chan writeOutcomes, maxOutcomeBatches)}
 	r.watches = watching.NewTracker(r.node, r.hasPendingHints.signal)
 	r.frontend = frontend.NewServer(frontend.Config{
-		RequestVerifier: r.verifier,
+		RequestVerifier: r.verifier, ObserveFrame: r.observeFrame,
 
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: r.driver, ResumptionKey: r.resumptionKey,
 		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: maxChannelCount,

@@ -13,14 +13,15 @@ import (
 
 const metricPrefix = "heptad_replica_"
 
-// instruments are updated as requests arrive; a read costs one atomic addition. All other metrics
-// are computed from a status at each scrape.
+// instruments are updated as requests arrive. All other metrics are computed from a status at each scrape.
 type instruments struct {
 	walSyncDuration prometheus.Histogram
+	requests        *requestMetrics
 }
 
 func newInstruments() instruments {
 	return instruments{
+		requests: newRequestMetrics(),
 		walSyncDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "wal_sync_duration_seconds", Help: "Time to append and sync one batch of WAL records.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),
@@ -30,7 +31,7 @@ func newInstruments() instruments {
 
 func (r *replica) buildMonitoredProcess() monitoring.Process {
 	return monitoring.Process{
-		Collectors:     []prometheus.Collector{r.monitor.walSyncDuration, statusCollector{r}},
+		Collectors:     []prometheus.Collector{r.monitor.walSyncDuration, r.monitor.requests.durations, statusCollector{r}},
 		CheckLiveness:  r.checkLiveness,
 		CheckReadiness: r.checkReadiness,
 	}
@@ -73,6 +74,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addMetric(prometheus.CounterValue, "writes_total", "Writes received.", float64(c.frontend.Counters.WriteCount.Load()), nil)
 	sink.addMetric(prometheus.CounterValue, "audit_unexported_bytes_total", "Read records deleted before their export.",
 		float64(c.audit.GetUnexportedLossBytes()), nil)
+	c.collectQuota(sink)
 	status, err := c.getNodeStatus(ctx)
 	if err != nil {
 		return

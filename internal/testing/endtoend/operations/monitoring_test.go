@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -69,7 +70,22 @@ func checkEndpoints(t *testing.T, book *runbook) {
 	c, metrics := book.companies[0], ""
 	c.metricsAddresses["agent"] = porttest.ReserveAddress(t)
 	defer delete(c.metricsAddresses, "agent")
-	agenttest.StartAgent(t, agent.Config{ClientConfigPath: c.variables["HEPTAD_CONFIG"], MetricsAddress: c.metricsAddresses["agent"]})
+	caller := agenttest.StartAgent(t, agent.Config{ClientConfigPath: c.variables["HEPTAD_CONFIG"], MetricsAddress: c.metricsAddresses["agent"]})
+	caller.Require(t, http.StatusNotFound, http.MethodGet, "secret/data/absent", "")
+	endtoend.WaitUntil(t, func() error { // A quorum need not include this replica.
+		caller.Require(t, http.StatusOK, http.MethodPut, "secret/data/metrics", `{"data":{}}`)
+		_, body := c.fetchPage("replica", "/metrics")
+		for _, kind := range []string{"read", "write"} {
+			if !strings.Contains(body, `heptad_replica_request_duration_seconds_count{company="org1",kind="`+kind+`",outcome="ok"}`) {
+				return fmt.Errorf("the replica has timed no frame of kind=%s", kind)
+			}
+		}
+		return nil
+	})
+	c.waitForPage("agent", "/metrics", http.StatusOK, `heptad_agent_request_duration_seconds_count{code="404",method="get"} 1`)
+	backupPath := filepath.Join(t.TempDir(), "backup")
+	c.requireCommand(fmt.Sprintf("heptad backup create %[1]s --metrics-file %[1]s.prom", backupPath))
+	require.Regexp(t, `(?m)^heptad_backup_timestamp_seconds [1-9]\d{9}$`, agenttest.ReadFile(t, backupPath+".prom"))
 	for role := range c.metricsAddresses {
 		c.waitForPage(role, "/v1/sys/health", http.StatusNotFound, "")
 		c.waitForPage(role, "/livez", http.StatusOK, "ok")
@@ -80,6 +96,7 @@ func checkEndpoints(t *testing.T, book *runbook) {
 		metrics += body
 	}
 	require.Contains(t, metrics, `heptad_issuer_calls_total{call="unwrap",outcome="ok"}`)
+	require.Regexp(t, `heptad_replica_quota_used\{resource="keys"\} [1-9]`, metrics)
 	require.NotContains(t, metrics, "database-password")
 
 	var alerts struct {
