@@ -17,6 +17,7 @@ replicas of two builds would outvote each other.
 
 The check in `Execute` was not enough: an earlier build cannot decode the blocks after the switch, so it would never execute one. It now stops after
 the switch, or when f+1 members report one. WAL replay took such a block for corruption and would have moved the directory aside; it now exits.
+A later run of the test found a second such path: the check that the state reaches the WAL took those blocks for missing, and started a rebuild that never ended.
 
 ## Wire
 

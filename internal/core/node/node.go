@@ -139,15 +139,15 @@ func (n *Node) TakeEffects(now time.Time) Effects {
 }
 
 func (n *Node) advance() {
+	if err := n.core.CheckRulesSupport(); err != nil {
+		n.fail(err)
+		return
+	}
 	if n.rebuild != nil {
 		n.advanceRebuild()
 		return
 	}
 	n.expireBindings()
-	if err := n.core.CheckRulesSupport(); err != nil {
-		n.fail(err)
-		return
-	}
 	if n.core.CanStartNextEpoch(n.recovery.isRecovering) {
 		n.core.StartEpoch(n.execution.head.Epoch)
 		n.adoptEpoch()

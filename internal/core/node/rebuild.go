@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -72,6 +73,9 @@ func checkStateReachesLog(config Config, stateSequence uint64) error {
 }
 
 func openForRebuild(config Config, now time.Time, cause error) (*Node, error) {
+	if err := checkLoggedRules(config); err != nil {
+		return nil, err
+	}
 	database, err := mvcc.Open(config.Store)
 	if errors.Is(err, mvcc.ErrCorrupt) {
 		database, err = mvcc.OpenForReplacement(config.Store)
@@ -155,4 +159,15 @@ func (n *Node) installRebuiltState() {
 		snapshot.Release()
 		return nil, errRebuildEnded
 	})
+}
+
+// checkLoggedRules returns rules.ErrUnsupported if the WAL has a block that only a later build decodes. A rebuild would
+// take that block for missing, and replace an intact state.
+func checkLoggedRules(config Config) error {
+	for _, record := range config.Records {
+		if _, err := operation.DecodeCommittedBlock(record.GetBlock(), config.Genesis.ClusterID); errors.Is(err, rules.ErrUnsupported) {
+			return err
+		}
+	}
+	return nil
 }
