@@ -112,6 +112,22 @@ func checkEndpoints(t *testing.T, book *runbook) {
 			require.True(t, regexp.MustCompile("(?m)^"+name+"[ {]").MatchString(metrics), "%s names %s, which no process exports", rule.Alert, name)
 		}
 	}
+	dashboard := readRepositoryFile(t, "deploy/dashboard.json")
+	require.True(t, json.Valid([]byte(dashboard)))
+	metrics += agenttest.ReadFile(t, backupPath+".prom")
+	for _, name := range regexp.MustCompile(`heptad_\w+`).FindAllString(dashboard, -1) {
+		require.True(t, regexp.MustCompile("(?m)^"+name+"[ {]").MatchString(metrics), "no process exports %s", name)
+	}
+}
+
+func TestEveryAlertNamesItsRunbookEntry(t *testing.T) {
+	rules := strings.Split(readRepositoryFile(t, "deploy/alerts.yml"), "- alert: ")[1:]
+	require.NotEmpty(t, rules)
+	for _, rule := range rules {
+		name, _, _ := strings.Cut(rule, "\n")
+		require.Contains(t, rule, "runbook: docs/operations/alerts.md#"+strings.ToLower(name)+"\n")
+		require.Contains(t, readRepositoryFile(t, "docs/operations/alerts.md"), "\n## "+name+"\n")
+	}
 }
 
 func checkStatusWithFaults(t *testing.T, book *runbook) {
