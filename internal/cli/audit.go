@@ -43,9 +43,20 @@ the oldest ones and --from-index did not ask for them. --timeout applies to each
 	command.Flags().Uint64Var(&options.LastCount, "last", 0, "print only the newest `COUNT` entries")
 	command.Flags().BoolVar(&options.IsAnchored, "anchored", false, "end at the last multiple of 16384 entries")
 	command.Flags().Var((*sinceFlag)(&options.Since), "since", sinceUsage)
+	shouldFollow := command.Flags().Bool("follow", false, "keep printing new changes until interrupted")
+	cursorPath := command.Flags().String("cursor-file", "", "with --follow, save the position in `FILE` and continue from it")
 	command.AddCommand(newVerifyAuditCommand(), newAuditReadsCommand())
 	return newAuditStreamCommand(command, func(ctx context.Context, session *client.Session, stream *auditStream) error {
 		options.OnPage = stream.restartTimeout
+		switch {
+		case *shouldFollow && options.IsAnchored:
+			return newUsageError("--follow excludes --anchored")
+		case *shouldFollow:
+			follower := auditFollower{session: session, stream: stream, cursorPath: *cursorPath}
+			return follower.followChanges(command.Context(), options)
+		case *cursorPath != "":
+			return newUsageError("--cursor-file needs --follow")
+		}
 		summary, err := session.ListAudit(ctx, options, func(entry client.AuditEntry) error { return stream.printLine(&entry) })
 		if err != nil || len(summary.Gaps) == 0 {
 			return err
@@ -140,16 +151,26 @@ type auditStream struct {
 
 func newAuditStreamCommand(command *cobra.Command, run func(ctx context.Context, session *client.Session, stream *auditStream) error) *cobra.Command {
 	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
-		ctx, cancel := context.WithCancelCause(command.Context())
-		defer cancel(nil)
-		stream := &auditStream{call: call, timer: time.AfterFunc(call.timeout, func() { cancel(context.DeadlineExceeded) })}
-		defer stream.timer.Stop()
+		stream := &auditStream{call: call}
+		ctx, stopTimeout := stream.startTimeout(command.Context())
+		defer stopTimeout()
 		stream.output = bufio.NewWriterSize(stream, auditOutputBufferBytes)
 		stream.encoder = json.NewEncoder(stream.output)
 		stream.encoder.SetEscapeHTML(false)
 		err := run(ctx, session, stream)
 		return errors.Join(err, stream.output.Flush())
 	})
+}
+
+// startTimeout returns a context that ends with the stream's timeout.
+func (s *auditStream) startTimeout(parent context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(parent)
+	timer := time.AfterFunc(s.call.timeout, func() { cancel(context.DeadlineExceeded) })
+	s.timer = timer
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 func (s *auditStream) restartTimeout()            { s.timer.Reset(s.call.timeout) }

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/retry"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
+)
+
+const (
+	auditPollInterval = 500 * time.Millisecond
+	// auditGapTimeout is how long a follower asks again for entries that no replica supplies.
+	auditGapTimeout = time.Minute
+)
+
+var errAuditGap = errors.New("no replica supplied the next entry")
+
+// auditCursor is the content of --cursor-file.
+type auditCursor struct {
+	Company   string `json:"company"`
+	LastIndex uint64 `json:"last_index"`
+}
+
+// auditGapRecord is the line that stands for entries that a follower has skipped.
+type auditGapRecord struct {
+	Company string `json:"company"`
+	Action  string `json:"action"`
+	client.AuditGap
+}
+
+// auditFollower prints a company's changes as they happen, each at least once.
+type auditFollower struct {
+	session *client.Session
+	stream  *auditStream
+	// cursorPath is empty if the position is not saved.
+	cursorPath          string
+	cursor, savedCursor auditCursor
+	// gapStartTime is zero unless the entry after cursor is missing.
+	gapStartTime time.Time
+}
+
+// followChanges returns nil once ctx has ended.
+func (f *auditFollower) followChanges(ctx context.Context, options client.AuditOptions) error {
+	if err := f.loadCursor(); err != nil {
+		return err
+	}
+	for hasFailed := false; ; {
+		err := f.printNewChanges(ctx, &options)
+		if saveErr := f.saveCursor(); saveErr != nil || ctx.Err() != nil {
+			return saveErr
+		}
+		isTemporary := errors.Is(err, client.ErrNoQuorum) || errors.Is(err, errAuditGap)
+		if err != nil && !isTemporary {
+			return err
+		}
+		if isTemporary && !hasFailed {
+			fmt.Fprintf(f.stream.call.command.ErrOrStderr(), "Retrying after index %d: %q\n", f.cursor.LastIndex, err)
+		}
+		hasFailed = isTemporary
+		if !retry.SleepFor(ctx, auditPollInterval) {
+			return nil
+		}
+	}
+}
+
+// printNewChanges uses options only until it has found the position to start from.
+func (f *auditFollower) printNewChanges(ctx context.Context, options *client.AuditOptions) error {
+	ctx, stopTimeout := f.stream.startTimeout(ctx)
+	defer stopTimeout()
+	if f.cursor.LastIndex != 0 {
+		*options = client.AuditOptions{FromIndex: f.cursor.LastIndex + 1, OnPage: options.OnPage}
+	}
+	nextIndex := options.FromIndex
+	_, err := f.session.ListAudit(ctx, *options, func(entry client.AuditEntry) error {
+		if nextIndex != 0 && entry.Index > nextIndex {
+			if err := f.printGap(client.AuditGap{FirstIndex: nextIndex, LastIndex: entry.Index - 1}); err != nil {
+				return err
+			}
+		}
+		if err := f.stream.printLine(&entry); err != nil {
+			return err
+		}
+		f.cursor.LastIndex, nextIndex, f.gapStartTime = entry.Index, entry.Index+1, time.Time{}
+		if entry.Index%audit.AnchorInterval == 0 {
+			return f.saveCursor()
+		}
+		return nil
+	})
+	return err
+}
+
+// printGap returns errAuditGap until auditGapTimeout has passed, because a replica that has the entries may return.
+func (f *auditFollower) printGap(gap client.AuditGap) error {
+	if f.gapStartTime.IsZero() {
+		f.gapStartTime = time.Now()
+	}
+	if time.Since(f.gapStartTime) < auditGapTimeout {
+		return errAuditGap
+	}
+	return f.stream.printLine(auditGapRecord{Company: f.cursor.Company, Action: "gap", AuditGap: gap})
+}
+
+// loadCursor creates a missing file, so that an unusable path fails before any output.
+func (f *auditFollower) loadCursor() error {
+	f.cursor = auditCursor{Company: f.session.GetCompany()}
+	if f.cursorPath == "" {
+		return nil
+	}
+	content, err := os.ReadFile(f.cursorPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return f.saveCursor()
+	} else if err != nil {
+		return newUsageError("--cursor-file: %w", err)
+	}
+	if json.Unmarshal(content, &f.savedCursor) != nil || f.savedCursor.Company != f.cursor.Company {
+		return newUsageError("--cursor-file %s is not an audit cursor of %s", f.cursorPath, f.cursor.Company)
+	}
+	f.cursor = f.savedCursor
+	return nil
+}
+
+// saveCursor first flushes the output, and syncs it if it is a file, so that the cursor is never ahead of it.
+func (f *auditFollower) saveCursor() error {
+	if err := f.stream.output.Flush(); err != nil || f.cursorPath == "" || f.cursor == f.savedCursor {
+		return err
+	}
+	if output, isFile := f.stream.call.command.OutOrStdout().(*os.File); isFile {
+		if info, err := output.Stat(); err == nil && info.Mode().IsRegular() {
+			if err := output.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	content, err := json.Marshal(f.cursor)
+	if err != nil {
+		return err
+	}
+	f.savedCursor = f.cursor
+	return config.WriteFile(f.cursorPath, append(content, '\n'), config.PublicFileMode)
+}
