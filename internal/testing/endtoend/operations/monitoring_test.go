@@ -71,9 +71,9 @@ func checkEndpoints(t *testing.T, book *runbook) {
 	c.metricsAddresses["agent"] = porttest.ReserveAddress(t)
 	defer delete(c.metricsAddresses, "agent")
 	caller := agenttest.StartAgent(t, agent.Config{ClientConfigPath: c.variables["HEPTAD_CONFIG"], MetricsAddress: c.metricsAddresses["agent"]})
-	caller.Require(t, http.StatusNotFound, http.MethodGet, "secret/data/absent", "")
+	caller.Require(t, http.StatusNotFound, http.MethodGet, "org1/data/default/absent", "")
 	endtoend.WaitUntil(t, func() error { // A quorum need not include this replica.
-		caller.Require(t, http.StatusOK, http.MethodPut, "secret/data/metrics", `{"data":{}}`)
+		caller.Require(t, http.StatusOK, http.MethodPut, "org1/data/default/metrics", `{"data":{}}`)
 		_, body := c.fetchPage("replica", "/metrics")
 		for _, kind := range []string{"read", "write"} {
 			if !strings.Contains(body, `heptad_replica_request_duration_seconds_count{company="org1",kind="`+kind+`",outcome="ok"}`) {
