@@ -16,3 +16,4 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [0870-fixtures-of-v0.3.0](0870-fixtures-of-v0.3.0.md) | Fixtures of v0.3.0 |
 | [1092-chart-and-reloading](1092-chart-and-reloading.md) | The chart, its volumes, and SIGHUP |
 | [1100-rolling-upgrades](1100-rolling-upgrades.md) | Rolling upgrades |
+| [1101-metrics-alerts-and-audit-stream](1101-metrics-alerts-and-audit-stream.md) | Request metrics, alerts and the audit stream |
