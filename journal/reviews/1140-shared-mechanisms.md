@@ -5,7 +5,7 @@
 | Mechanism | Copies merged | Now in | Left separate, and why |
 |---|---|---|---|
 | Token bucket with debt | A host's retry budget; the scheduler's time budget | `base/tokenbucket` | Ordinary limits already use `x/time/rate`. The three in `state` are stored records on log time, which can move back, and released blocks must replay. The signature budget counts whole checks and is refilled by blocks |
-| Backoff | Four loops; two sleep helpers | `base/retry` | The doublings in `internal/core` are one expression each, and take their jitter from the simulator's random stream |
+| Backoff | Four loops; three sleep helpers | `base/retry` | The doublings in `internal/core` are one expression each, and take their jitter from the simulator's random stream |
 | Write and rename | Configuration files, the agent's credentials, backups | `base/atomicfile` | `diskfile` uses Pebble's file system for crash tests, which `client` must not import; the issuer's seal now uses it. `sync` overlaps the syncs of many files |
 | A quorum's k-th value, medians | Eight | `base/orderstat` | The harness's reports |
 | Two-generation cache | Signatures, authenticated requests, committed digests | `base/generational` | |

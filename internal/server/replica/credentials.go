@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
@@ -69,7 +70,7 @@ func (r *replica) retryUntilSuccess(ctx context.Context, failureMessage string, 
 		if err == nil {
 			return true
 		}
-		if !sleepFor(ctx, retryDelay) {
+		if !retry.SleepFor(ctx, retryDelay) {
 			return false
 		}
 		r.monitor.logWarning(failureMessage, "error", err)
@@ -138,7 +139,7 @@ func (r *replica) renewCredentials(ctx context.Context) {
 		r.credentials.Store(next)
 		r.links.rebindAll()
 		r.monitor.incrementCounter("channel.renewals")
-		sleepFor(ctx, minRenewalInterval)
+		retry.SleepFor(ctx, minRenewalInterval)
 		select {
 		case <-r.mustRenew: // It was about the previous binding, or the peer will repeat it.
 		default:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/node"
@@ -101,7 +102,7 @@ func (r *replica) openOrMoveAside(settings *config.Replica, dependencies Depende
 
 // watchMovedData stops a replica whose recovery has no quorum once its next start can put its own data back.
 func (r *replica) watchMovedData(ctx context.Context, fileSystem vfs.FS, path string) error {
-	for sleepFor(ctx, movedDataInterval) {
+	for retry.SleepFor(ctx, movedDataInterval) {
 		status, err := r.getNodeStatus(ctx)
 		if err != nil || status.Damage.IsRebuilding {
 			break

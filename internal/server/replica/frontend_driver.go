@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/watching"
@@ -141,7 +142,7 @@ func (r *replica) announceBinding(ctx context.Context, credentials *channelCrede
 		}
 		client.AnnounceBinding(&cmp.Or(credentials, r.credentials.Load()).Credentials, cmp.Or(key, serving.ActiveKey), effects)
 		effects.Flush(nil)
-		if !sleepFor(ctx, time.Until(startTime.Add(duration*time.Duration(index+1)/time.Duration(len(clients))))) {
+		if !retry.SleepFor(ctx, time.Until(startTime.Add(duration*time.Duration(index+1)/time.Duration(len(clients))))) {
 			return
 		}
 	}

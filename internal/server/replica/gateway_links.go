@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -136,7 +137,7 @@ func (s *linkServer) checkGateway(identity *membership.Identity) error {
 // superviseLink sends the steps of the member list that follow version (R7), and closes the link once the gateway is not admitted.
 func (s *linkServer) superviseLink(ctx context.Context, link channel.Sink, identity *membership.Identity, version uint64) {
 	defer link.Close()
-	for isRunning := true; isRunning; isRunning = sleepFor(ctx, frontend.TickInterval) {
+	for isRunning := true; isRunning; isRunning = retry.SleepFor(ctx, frontend.TickInterval) {
 		for steps := s.node.GetServingState().MemberListSteps; version < uint64(len(steps)); version++ {
 			link.QueuePacket(channel.Packet{Kind: channel.MemberListPacket, Body: wire.Encode(steps[version])})
 			link.Flush()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -37,7 +38,7 @@ func (r *replica) getPosition(ctx context.Context) (node.Position, error) {
 
 // waitForAllIssuers asks for the position until every issuer answers, or until new keys have ended the recovery.
 func (r *replica) waitForAllIssuers(ctx context.Context) {
-	for sleepFor(ctx, retryDelay) && r.position.Load() == nil {
+	for retry.SleepFor(ctx, retryDelay) && r.position.Load() == nil {
 		position, err := r.getPosition(ctx)
 		if err == nil {
 			r.inbox.pushLocal(node.AllIssuersAnswered{Position: position})
@@ -51,7 +52,7 @@ func (r *replica) waitForAllIssuers(ctx context.Context) {
 func (r *replica) reportPositions(ctx context.Context) {
 	var reported node.Position
 	var reportTime time.Time
-	for sleepFor(ctx, positionReportInterval) {
+	for retry.SleepFor(ctx, positionReportInterval) {
 		if position := r.position.Load(); (position == nil || *position == reported) && time.Since(reportTime) < issuerProbeInterval {
 			continue
 		}

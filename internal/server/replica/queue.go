@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
 )
 
 // wakeup tells one consumer that there is work. Signals coalesce.
@@ -61,13 +60,3 @@ func (q *workQueue[Item]) takeAll(ctx context.Context) []Item {
 
 // getCoreCount sizes pools of workers. GOMAXPROCS may exceed the cores, to keep processors free for reads.
 func getCoreCount() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU()) }
-
-// sleepFor reports whether duration passed before ctx ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
@@ -131,7 +132,7 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 			return err
 		}
 		logger.Warn("the replica opens its disk again", "rule", "C7", "is_state_damaged", mustVerifyState)
-		if !sleepFor(ctx, reopenDelay) {
+		if !retry.SleepFor(ctx, reopenDelay) {
 			return nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/node"
 )
 
@@ -26,7 +27,7 @@ func (r *replica) handOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
 	outcome := "timeout"
-	for sleepFor(ctx, handOverPollInterval) {
+	for retry.SleepFor(ctx, handOverPollInterval) {
 		status, err := r.getNodeStatus(ctx)
 		if err != nil {
 			break

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
@@ -90,7 +91,7 @@ func (r *replica) createKey(
 // recertifyActiveKey keeps reads going while a full disk or an outage of the quorum prevents a rotation (K4).
 func (r *replica) recertifyActiveKey(ctx context.Context) {
 	margin := time.Duration(r.genesis.Message.Parameters.RotationIntervalNs) / 2
-	for sleepFor(ctx, min(margin/4, maxRenewalCheckInterval)) {
+	for retry.SleepFor(ctx, min(margin/4, maxRenewalCheckInterval)) {
 		key := r.node.GetServingState().ActiveKey
 		if key == nil || key.IsInterim || time.Until(key.NotAfter) > margin {
 			continue
@@ -139,7 +140,7 @@ func (r *replica) retryDiskOperation(ctx context.Context, failureMessage string,
 			return fmt.Errorf("%s: %w", failureMessage, err)
 		}
 		r.monitor.recordDiskFailure(failureMessage, err)
-		if !sleepFor(ctx, retryDelay) {
+		if !retry.SleepFor(ctx, retryDelay) {
 			return nil
 		}
 	}

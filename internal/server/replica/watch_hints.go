@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/watching"
 )
@@ -21,7 +22,7 @@ func (r *replica) sendHints(ctx context.Context) {
 		}
 		effects.Now = time.Now()
 		hasDelayedHints = r.watches.RunRound(effects)
-		if effects.Flush(nil); !sleepFor(ctx, watching.RoundInterval) {
+		if effects.Flush(nil); !retry.SleepFor(ctx, watching.RoundInterval) {
 			return
 		}
 	}
