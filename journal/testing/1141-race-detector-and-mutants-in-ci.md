@@ -14,7 +14,7 @@ Six of them did not fail as expected, although every edit still applied. The las
 | `wiped_replica_votes_at_once` | Peers keep a replica's votes across restarts, which also stops it. The first guess, an idle cluster, was wrong | It disables both defenses |
 | `not_found_without_last_change` | The test waited 100 ms, and the false read needed longer | It waits 1 s |
 | `read_accepted_on_q_minus_1` | The test's only read stayed undecided with the defect too, even after 1 s | Four reads; the second one detects it |
-| `block_of_another_epoch_stored` | Its directed test detects it, but the random search first does in seed 207 of 150 | 250 seeds, and CI relies on the directed test |
+| `block_of_another_epoch_stored` | Its directed test detects it, but the random search first does in seed 207, and ran 150 | 250 seeds, and CI relies on the directed test |
 
 ## What CI runs
 
@@ -24,8 +24,11 @@ Six of them did not fail as expected, although every edit still applied. The las
 | `mutation-test-short` | 108 s, 4 mutants at once | 12 min | The runs without a mutation, which are in `make test`; two second detectors that depend on chance |
 | `independent-check` | 169 s and 231 s, with builds | 16 and 12 min | Nothing. Each run has a new seed and real processes, so it can find a rare bug in an unrelated change |
 
-The race detector on all packages was rejected. Its slowdown overloads clusters: `TestAgent/LargePatchBacklog` and
+The race detector on all packages was rejected. Its slowdown overloads clusters: `TestAgent/LargePatchBacklog`, `TestAgent/LargeReadBacklog` and
 `TestWritesBeyondCapacityAreRefusedWithoutEffect` failed without a race. `RACE_PACKAGES` selects such packages for a search.
+
+One such search reported no race in `client`, `state`, the servers, and the end-to-end tests of gateways, login and the rotator's command
+engine. Nor did the main end-to-end package, which had a failed test and was stopped at the search's time limit. The others were not run.
 
 A server that a test kills cannot report a race through its exit status. So `test-race` collects the reports in files.
 A temporary test, which passed although its child process had a race, failed the target.
