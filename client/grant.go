@@ -118,8 +118,7 @@ func CheckGrant(grant ScopedGrant) error {
 	if err != nil {
 		return err
 	}
-	trustDomain, err := operation.ParsePrincipal(grant.Grantee)
-	if err != nil {
+	if _, err := operation.ParsePrincipal(grant.Grantee); err != nil {
 		return newInvalidError(err)
 	}
 	var problem string
@@ -127,7 +126,7 @@ func CheckGrant(grant ScopedGrant) error {
 	switch {
 	case permissionNames[grant.Permission] == "":
 		problem = fmt.Sprintf("has Permission(%d)", uint8(grant.Permission))
-	case strings.HasPrefix(grant.Grantee, pki.BuildGroupID(trustDomain, "")) && strings.HasSuffix(grant.Grantee, "/"):
+	case isPrefixOfGroups(grant.Grantee):
 		problem = "names a prefix of groups, expected one group"
 	case isCompanyPermission && !operation.IsCompanyScope(scope):
 		problem = fmt.Sprintf("has the permission %s, whose scope must be a company", grant.Permission)
@@ -141,6 +140,12 @@ func CheckGrant(grant ScopedGrant) error {
 		return nil
 	}
 	return fmt.Errorf("%w: the grant of %s to %s %s", ErrInvalid, grant.Scope, grant.Grantee, problem)
+}
+
+// isPrefixOfGroups reports a principal that matches nobody, because only a group's whole name matches its members.
+func isPrefixOfGroups(principal string) bool {
+	trustDomain, _ := operation.ParsePrincipal(principal)
+	return strings.HasPrefix(principal, pki.BuildGroupID(trustDomain, "")) && strings.HasSuffix(principal, "/")
 }
 
 func isLogTime(instant time.Time) bool {

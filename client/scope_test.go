@@ -283,3 +283,17 @@ func TestAccessPlanCompletesInterruptedGrants(t *testing.T) {
 	c.requireNames(c.openWorkload(1), testScope+"db")
 	c.requireNames(c.openWorkload(2), testScope+"db")
 }
+
+func TestPrefixOfGroupsMatchesNoGroup(t *testing.T) {
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	_, err := owner.BlockIdentity(c.ctx, scopeNamespace, "spiffe://org1.example/heptad/group/")
+	require.ErrorIs(t, err, client.ErrInvalid)
+	for _, grantee := range []string{"spiffe://org1.example/", "spiffe://org1.example/heptad/"} {
+		c.requireWritten(owner.Grant(c.ctx, scopeNamespace, client.Grant{Grantee: grantee, Permission: client.PermissionRead}))
+	}
+	grants, err := owner.ListGrants(c.ctx, client.GrantFilter{Grantee: "spiffe://org1.example/heptad/group/sre"})
+	require.NoError(t, err)
+	require.Len(t, grants, 1)
+	require.Equal(t, "spiffe://org1.example/", grants[0].Grantee)
+}

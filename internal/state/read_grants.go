@@ -61,7 +61,7 @@ func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResul
 		q.observeChange(record.ChangeSequence)
 		grants := slices.DeleteFunc(listUnheldGrants(&record), func(grant *wire.Grant) bool {
 			isExpired := grant.ExpiresAtNs != 0 && grant.ExpiresAtNs <= head.TimeNs
-			isSelected := query.Principal == "" || operation.CoversPrincipal(grant.Principal, query.Principal)
+			isSelected := query.Principal == "" || appliesToGrantee(grant.Principal, query.Principal)
 			return isExpired || !isSelected || !isVisible(grant.Principal)
 		})
 		for _, grant := range grants {
@@ -79,6 +79,17 @@ func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResul
 	})
 	q.loadedValueBytes += budget.byteCount
 	return result
+}
+
+// appliesToGrantee reports whether a grant to principal applies to every identity that grantee stands for. Of a group's ID
+// prefixes, only the whole trust domain covers its members.
+func appliesToGrantee(principal, grantee string) bool {
+	trustDomain, _, _ := strings.Cut(strings.TrimPrefix(grantee, spiffeScheme), "/")
+	if !operation.CoversPrincipal(principal, grantee) {
+		return false
+	}
+	isGroup := strings.HasPrefix(grantee, pki.BuildGroupID(trustDomain, ""))
+	return !isGroup || principal == grantee || principal == spiffeScheme+trustDomain+"/"
 }
 
 // selectRecipients drops those of companies that can receive no wrap of scope now, as under a block. It modifies companies.

@@ -72,6 +72,8 @@ The review scans the scopes' records. At 0.14 s, an index by grantee is not wort
   meaning depend on who runs it.
 - It also found that a repeated `access apply` skipped grants whose wraps were interrupted. A granted scope now stays marked until the scopes inside it have their wraps, and the list of grants shows that mark.
   Looking for missing wraps instead would report a version without a valid wrap for ever.
+- The issuer first confirmed an administrator with one sequential read per namespace within 300 ms, and so lost 25 removals at a round trip of 40 ms. The reads are now concurrent, and get 10 s.
+  Accepting after a timeout, as for operators, would let any workload displace the journal.
 
 ## Limits
 

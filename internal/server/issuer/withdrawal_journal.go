@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -28,6 +30,8 @@ const (
 	previousJournalSuffix = ".previous"
 	// journalAdmissionTimeout is short because the journal matters most when the cluster has just stopped.
 	journalAdmissionTimeout = 300 * time.Millisecond
+	// administratorCheckTimeout outlasts a view change, and bounds how long such a check delays the issuer's exit.
+	administratorCheckTimeout = 10 * time.Second
 )
 
 // Journal stores the withdrawals of trust that the company's operators have sent to one cluster, so that a restore
@@ -138,28 +142,33 @@ func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry)
 	return []*wire.IssuerResult{{}}, nil
 }
 
-// checkAdministrator fails unless the cluster confirms that the caller administers the namespace of each change.
+// checkAdministrator fails unless the cluster confirms that the caller administers the namespace of each change. Any
+// workload could otherwise displace the journal's entries. The reads outlast ctx, because the caller does not wait long.
 func (c *call) checkAdministrator(ctx context.Context, changes []*wire.TrustChange) error {
-	subject, isChecked := c.buildSubject(), map[string]bool{}
+	namespaces := map[string]bool{}
 	for _, change := range changes {
 		scope, err := operation.ParseScope(change.GetNamespace())
 		if err != nil || !restore.IsAccessWithdrawal(change) {
 			return fmt.Errorf("%w: only an operator can journal a change of kind %s", issuerapi.ErrDenied, change.GetKind())
 		}
-		if isChecked[scope.Namespace] {
-			continue
-		}
-		query := &wire.PermissionsQuery{Name: scope.Namespace, Subject: subject}
-		result, err := c.readForSubject(ctx, subject, &wire.Query{Kind: &wire.Query_Permissions{Permissions: query}})
-		if err != nil {
-			return err
-		}
-		if result.Permissions&restore.PermissionAdmin == 0 {
-			return fmt.Errorf("%w: %s does not administer %s", issuerapi.ErrDenied, subject.Id, scope.Namespace)
-		}
-		isChecked[scope.Namespace] = true
+		namespaces[scope.Namespace] = true
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), administratorCheckTimeout)
+	defer cancel()
+	subject := c.buildSubject()
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxSubjectReadCount)
+	for namespace := range namespaces {
+		reads.Go(func() error {
+			query := &wire.PermissionsQuery{Name: namespace, Subject: subject}
+			result, err := c.readForSubject(ctx, subject, &wire.Query{Kind: &wire.Query_Permissions{Permissions: query}})
+			if err == nil && result.Permissions&restore.PermissionAdmin == 0 {
+				return fmt.Errorf("%w: %s does not administer %s", issuerapi.ErrDenied, subject.Id, namespace)
+			}
+			return err
+		})
+	}
+	return reads.Wait()
 }
 
 func (c *call) revokesCaller(change *wire.TrustChange) bool {
