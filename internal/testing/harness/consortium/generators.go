@@ -21,7 +21,7 @@ const (
 	// GeneratorSubcommand is the name under which the harness's executable runs fleet.Serve.
 	GeneratorSubcommand = "generator"
 	// maxGeneratorProcessorCount keeps the idle threads of many processes from searching all cores for work.
-	maxGeneratorProcessorCount = 2
+	maxGeneratorProcessorCount = 4
 )
 
 // generatorProcess is one process that runs fleet.Serve.
