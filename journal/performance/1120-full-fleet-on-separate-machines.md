@@ -37,3 +37,24 @@ At that rate the gateway sent 4.2 packets for each frame of reads or writes:
 The second and fifth rows have been reduced since, without another run. The three runs used 54 core-hours. None had faults from outside, and none reached the check of its history.
 
 Next to try: the gateway holds everything after the quorum until the host's next packet, unless the host asks for it, and the router times only the echoes that an open request needs. That would leave about 1.3 packets per frame.
+
+## The collapse of the load, on one machine
+
+1,000 transactions of 300 kB at once, over links of 500 Mbit/s, with the new backpressure rule: 500 MB took 35 s, where org1's link needs 19, with 6 view changes. In the simulator, backups forward 9.3 MB of a backlog of 12 MB
+to a primary that has every body. Forwarding a digest, with the body only on request, is not built (`TestBacklogOfLargeWritesIsNotForwardedWhole`).
+
+## Faults in quick succession
+
+800 hosts on an idle 32-core machine, with the phases `steady`, `site_loss`, `gray_failures` and `byzantine` five times as fast, so that org1's 320 hosts move within 8 s. Three alternating runs each; none had a violation.
+
+| | fa0a1e48 | 347a6ef0 |
+|---|---|---|
+| Worst share, % (always org1) | 13.5, 37.3, 45.4 | 40.1, 52.0, 63.1 |
+| The same in the last phase | 44.3, 34.4, 32.3 | 2.9, 4.9, 14.2 |
+| org7's writes, % | 46.9, 67.4, 77.5 | 86.7, 87.9, 90.8 |
+| Errors | 14,162; 7,302; 2,016 | 664; 432; 6 |
+| Packets per operation | 47.5, 42.4, 40.1 | 35.8, 35.8, 32.9 |
+| Generator lag p99, ms | 318, 486, 513 | 1,499; 1,419; 772 |
+
+Both builds overload the generators here, so the shares say little. The later one gave each generator two processors instead of four, which I have undone; one saved a quarter of their CPU time, for four times the lag.
+In a traced run, all hosts of single generator processes were late for seconds while the generators' total CPU time fell. The cause was not found.
