@@ -762,8 +762,8 @@ func (x *Read) GetThroughSequence() uint64 {
 type FrameAnswer struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Member      uint32                 `protobuf:"varint,1,opt,name=member,proto3" json:"member,omitempty"`
-	EpochDigest []byte                 `protobuf:"bytes,2,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"`
-	Sequence    uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"` // Of that state.
+	EpochDigest []byte                 `protobuf:"bytes,2,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"` // Empty for the epoch whose record the channel has carried last.
+	Sequence    uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`                         // Of that state.
 	Selection   []byte                 `protobuf:"bytes,4,opt,name=selection,proto3" json:"selection,omitempty"`
 	Statements  []byte                 `protobuf:"bytes,5,opt,name=statements,proto3" json:"statements,omitempty"` // One wire.Statement per selected read.
 	Results     []byte                 `protobuf:"bytes,6,opt,name=results,proto3" json:"results,omitempty"`       // If requested, one encoded QueryResult per statement, each after its length as a varint.

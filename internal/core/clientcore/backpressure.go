@@ -12,6 +12,8 @@ import (
 const (
 	// targetQueueDelay is how long frames may wait for the replicas' workers before hosts shorten them.
 	targetQueueDelay = 100 * time.Millisecond
+	// A frame costs as much as several operations, so frames below minFrameLimit would lower the throughput and not the delay.
+	minFrameLimit = 4
 	// A lane is overloaded while its arrivals have exceeded its completions by a quarter in each of the last
 	// overloadSampleCount samples. A sample ends with a frame, and takes at least loadSampleInterval.
 	overloadSampleCount = 3
@@ -94,7 +96,7 @@ func (h *Host) recordFrame(current *lane, sendTime time.Time, operationCount int
 	// If all hosts scale their frames by this ratio, the replicas' queues reach the target.
 	scaledLength := int(min(wire.MaxFrameLength, 1+time.Duration(operationCount)*targetQueueDelay/max(1, queueDelay)))
 	if queueDelay > targetQueueDelay || scaledLength > current.maxFrameLength {
-		current.maxFrameLength = min(scaledLength, 2*current.maxFrameLength) // One frame may have met an empty queue by chance.
+		current.maxFrameLength = min(max(scaledLength, minFrameLimit), 2*current.maxFrameLength) // One frame may have met an empty queue by chance.
 	}
 	if queueDelay < congestionDelay/2 && !current.load.isOverloaded() {
 		current.resumeDeferred(1 + operationCount - current.queuedCount)

@@ -2,6 +2,7 @@ package clientcore_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -176,4 +177,31 @@ func TestFrameIsNotCopiedWhileAllMembersAreSilent(t *testing.T) {
 	f.delayReplies(500 * time.Millisecond)
 	f.requireSuccess(f.startDefaultGet())
 	require.Len(t, f.listReadFrames(), 1)
+}
+
+func TestRefusedLargeWriteIsResentRarely(t *testing.T) {
+	const outageSeconds = 10
+	f := newFixture(t, localRoundTrip)
+	f.SetScript(f.EditWrites(func(*wire.RequestBody) bool { return true }, func(request *wire.ClientMessage, _ *wire.ReplicaMessage) *wire.ReplicaMessage {
+		return replicatest.BuildRefusal(request.RequestId, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
+	}), allMembers...)
+	write := f.startWrite(f.session, testKey, strings.Repeat("v", 300_000))
+	f.runFor(outageSeconds * time.Second)
+	require.LessOrEqual(t, len(f.listWriteFrames()), outageSeconds+2)
+	f.SetScript(nil, allMembers...)
+	f.runFor(2 * time.Second)
+	require.True(t, write.isDone)
+}
+
+func TestL2OverloadServesEqualSharesOfGetsAndKeyChecks(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.callerTimeout = callerTimeout
+	f.delayReplies(slowFrameDelay)
+	query := &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Namespace: "org1/default"}}}
+	var gets, checks []*request
+	for range 3000 {
+		gets = append(gets, f.startRepeatedly(10, floodInterval, f.startDefaultGet)...)
+		checks = append(checks, f.startRead(f.session, query))
+	}
+	require.InEpsilon(t, len(listAdmitted(t, gets))/10, len(listAdmitted(t, checks)), 0.1)
 }

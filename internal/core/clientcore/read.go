@@ -74,6 +74,10 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	if gets := h.lanes[smallReads]; kind == keyChecks && gets.queuedCount > 0 && gets.queuedCount < wire.MaxFrameLength && !gets.isCongested && !gets.isBlocked {
 		kind = smallReads
 	}
+	// Key checks share the deferrals of gets, so an overload keeps the mix of reads and writes.
+	if kind == keyChecks && !isExempt && h.lanes[smallReads].load.isOverloaded() {
+		kind = smallReads
+	}
 	h.statistics.ReadCount++
 	read.read, read.isRefusable, read.Message.Session = read, !isExempt, session.number
 	h.startOperation(&read.Operation, session, h.lanes[kind])

@@ -164,6 +164,9 @@ func (f *readFrame) handleReply(h *Host, l *link, message *wire.ReplicaMessage, 
 
 // checkAnswer applies R3 with the current binding of the member's channel, as K3 requires at every message.
 func (h *Host) checkAnswer(frame *readFrame, l *link, answer *wire.FrameAnswer) error {
+	if latest := l.conn.epochs[0]; len(answer.EpochDigest) == 0 && latest != nil {
+		answer.EpochDigest = latest.Digest[:]
+	}
 	keys, epoch := &l.conn.boundKeys, l.conn.findEpoch(answer.EpochDigest)
 	if !keys.hasAnyKey(h.now) {
 		return errUnbound

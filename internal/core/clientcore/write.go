@@ -23,6 +23,9 @@ const (
 	expensiveFrameCost = 64 << 10
 	// queueTimePerByte adds what a primary needs to send such a frame and a few others on a slow link (O9).
 	queueTimePerByte = 40 * time.Second >> 20
+	// A refused attempt waits resendTimePerByte for each byte of all its copies so far. Refusals are free, and large copies
+	// would otherwise fill the links that the accepted writes need.
+	resendTimePerByte = 250 * time.Millisecond >> 20
 	// retainedAttemptCount bounds the attempts of a frame whose receipts still count, besides an oldest one that awaits late replies.
 	retainedAttemptCount = 3
 )
@@ -241,9 +244,13 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 		a.failed |= a.unknownSigner &^ (a.pending | a.replied)
 	}
 	if a.failed != 0 && frame.resendTime.IsZero() && (isExecuted || !h.hasQuorum(a.pending|a.replied)) {
-		frame.resendTime = h.now.Add(h.selectors[smallReads].GetTimeout())
+		frame.resendTime = h.now.Add(h.selectors[smallReads].GetTimeout() + a.computeResendBackoff())
 	}
 	h.handleWriteRefusals(a)
+}
+
+func (a *writeAttempt) computeResendBackoff() time.Duration {
+	return time.Duration(len(a.requests)*len(a.request.Encoded)) * resendTimePerByte
 }
 
 // recordFailure takes a nil refusal for a connection that has ended.

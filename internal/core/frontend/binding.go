@@ -30,6 +30,11 @@ func (c *Connection) queueBoundReply(epoch *membership.Epoch, reply *wire.Replic
 		c.sentEpochs[0] = epoch.Digest
 		c.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Epoch{Epoch: epoch.Encoded}}, effects)
 	}
+	if c.sentEpochs[0] == epoch.Digest {
+		for _, answer := range reply.GetReadReply().GetAnswers() {
+			answer.EpochDigest = nil // It is a quarter of an answer without results.
+		}
+	}
 	c.QueueMessage(reply, effects)
 	return nil
 }

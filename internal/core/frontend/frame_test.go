@@ -154,7 +154,8 @@ func TestFrameIsHeldWhileStateAndServingEpochDiffer(t *testing.T) {
 	require.Empty(t, client.messages, "an answer named another epoch than that of its state")
 	f.node.serving = serving
 	f.advanceTime(time.Millisecond)
-	require.Equal(t, serving.Epoch.Digest[:], client.receiveAnswers()[0].EpochDigest)
+	require.Empty(t, client.receiveAnswers()[0].EpochDigest)
+	require.Equal(t, serving.Epoch.Digest, client.connection.sentEpochs[0])
 }
 
 func TestR5AnswerIsNotAsOfStateBeforeItsEpoch(t *testing.T) {
@@ -224,4 +225,13 @@ func TestR5FrameCannotAskForEarlierState(t *testing.T) {
 	client.requireRefusal(reasonInvalid)
 	require.Len(t, f.auditedReaders, wire.MaxFrameUseCount)
 	f.requireIdle()
+}
+
+func TestAnswerOmitsDigestOfLatestEpochRecord(t *testing.T) {
+	f := newFixture(t)
+	client := f.connectClient(f.Companies[0].Operator)
+	require.Empty(t, client.exchangeFrame(client.buildFrame(buildGet())).EpochDigest)
+	sent := &client.connection.sentEpochs
+	sent[0], sent[1] = wire.Digest{1}, sent[0] // A late write reply has carried an earlier record.
+	require.Equal(t, f.Genesis.Epoch.Digest[:], client.exchangeFrame(client.buildFrame(buildGet())).EpochDigest)
 }

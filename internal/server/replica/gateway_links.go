@@ -25,8 +25,10 @@ import (
 const (
 	// maxLinksPerCompany bounds a company's gateways, its replica's embedded one included.
 	maxLinksPerCompany = 32
-	// A link's reader runs jobs itself for maxInlineDuration. A longer backlog must wait in the scheduler, which is fair.
-	maxInlineDuration = 200 * time.Microsecond
+	// A link's reader runs jobs itself for maxInlineDuration, which saves a hand-off each. A longer backlog, and nearly all of a
+	// saturated replica's, must wait in the scheduler, which is fair.
+	maxInlineDuration       = workerFlushInterval
+	saturatedInlineDuration = maxInlineDuration / 10
 	// A batch that is read within maxPipelineGap of the previous one's return was already buffered.
 	maxPipelineGap = 20 * time.Microsecond
 )
@@ -153,14 +155,18 @@ func (s *linkServer) receivePackets(conn *gatewaynet.PacketConn, company int) {
 	// The reader has had a backlog from busyTime to returnTime.
 	var busyTime, returnTime time.Time
 	_ = conn.ReceiveBatches(func(batch []channel.Packet) error { // The gateway reports the cause of the end.
-		if effects.Now = time.Now(); effects.Now.Sub(returnTime) > maxPipelineGap {
+		inlineDuration := maxInlineDuration
+		if effects.Now = time.Now(); s.driver.isSaturated(effects.Now) {
+			inlineDuration = saturatedInlineDuration
+		}
+		if effects.Now.Sub(returnTime) > maxPipelineGap {
 			busyTime = effects.Now
 		}
 		for index, packet := range batch {
 			if index > 0 {
 				effects.Now = time.Now()
 			}
-			effects.IsBusy = effects.Now.Sub(busyTime) > maxInlineDuration
+			effects.IsBusy = effects.Now.Sub(busyTime) > inlineDuration
 			link.HandlePacket(packet, effects)
 		}
 		effects.Flush(nil)
