@@ -23,3 +23,4 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [0643-refusals-that-outlast-a-flood](0643-refusals-that-outlast-a-flood.md) | A large loop stayed refused after a flood had ended |
 | [0743-expired-sessions-starved-a-valid-one](0743-expired-sessions-starved-a-valid-one.md) | Expired sessions starved a valid one |
 | [0744-refusals-beside-large-writes](0744-refusals-beside-large-writes.md) | Open: a small loop stays refused beside another session's large writes |
+| [1001-one-backpressure-rule](1001-one-backpressure-rule.md) | One backpressure rule |

@@ -296,3 +296,14 @@ func TestEquallySlowGatewaysCauseFewFailovers(t *testing.T) {
 	require.LessOrEqual(t, s.channelCounters.AttachmentCount.Load(), uint64(7*30/5), "one per channel and 5 s")
 	require.LessOrEqual(t, s.clients[0].router.dialCount, 2+7)
 }
+
+// TestFailedPrimaryStallsWritesBriefly meets this limit with a separate gateway.
+func TestPausedPrimaryStallsHostsOfItsEmbeddedGatewayBriefly(t *testing.T) {
+	options := buildLocalOptions()
+	options.Gateways.SeparateCount = 0
+	s := startClusterWithOptions(t, options)
+	s.scheduleAfter(50*time.Millisecond, func() { s.Pause(0) })
+	longest := measureLongestWrite(t, s, 300*time.Millisecond)
+	require.Less(t, longest, 500*time.Millisecond)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, longest, 150*time.Millisecond) })
+}
