@@ -40,6 +40,7 @@ Three smaller changes went with it:
 | Before: 24 s of `steady` with one revocation, on an idle machine, three runs | 92.3 to 93.0% |
 | After: 40 s of `steady` with two revocations | 99.48% |
 | After, without the change of lanes: all phases in 240 s, with a revocation per minute | 99.13% |
+| With the changes of 1122 too (c3284e29): the whole 10 minutes | 99.68% |
 
 The change of lanes took the late reads of org1's moving hosts from 1 to 3% in each second of the move to below 0.6% in all but one.
 
