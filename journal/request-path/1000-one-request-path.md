@@ -23,6 +23,11 @@ Single runs on 4 cores of a machine with load averages of 80 to 160. CPU time pe
 A relay asked q members in one state. Now all n evaluate each read, at different times: in the surges 7 to 20 times as many answers differed from the quorum's.
 In a profile of the second case, 28% of a replica's time is system calls, 17% the embedded gateway's handling of replies, and only 11% evaluation. That cost was not cut.
 
+With only writes of 64 bytes, a replica used 72 µs per write instead of 46, in one pair of runs that lost 1.6 and 0.6 cores to other processes.
+
+One case of T13 ran, the flood of control messages and probes. Both builds missed its latency limits on that machine. The revocation took 1.3 and 2.6 s through gateways, and 0.7 s before.
+Nothing limits the rate of an authenticated host's probes, which may be the cause.
+
 An answer now omits the epoch digest if it names the channel's latest record, which saves 34 bytes per member and frame.
 
 ## What the ported tests found
