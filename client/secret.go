@@ -68,12 +68,17 @@ func (s *Session) GetMany(ctx context.Context, keys ...string) ([]GetResult, err
 	if err != nil {
 		return nil, err
 	}
+	return s.buildGetResults(ctx, encrypted), nil
+}
+
+// buildGetResults decrypts the results of one multi-get.
+func (s *Session) buildGetResults(ctx context.Context, encrypted []*encryptedResult) []GetResult {
 	s.decryptResults(ctx, encrypted, issuerapi.MaxBatchSize, 0)
-	results := make([]GetResult, len(keys))
+	results := make([]GetResult, len(encrypted))
 	for index, result := range encrypted {
 		results[index] = result.GetResult
 	}
-	return results, nil
+	return results
 }
 
 // readEncryptedValues takes point and versions as buildMultiGetQuery does.

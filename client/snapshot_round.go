@@ -137,7 +137,7 @@ func (r *snapshotRound) buildNextRound(contendedKeys []string) *snapshotRound {
 // state, which works also if a round trip exceeds a point's lifetime. It returns the other contendedKeys.
 func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, unreadKeys []string, err error) {
 	batch := r.contendedKeys[:min(len(r.contendedKeys), MaxGetManyKeys)]
-	queries := []*wire.Query{{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: r.prefix, IsStart: true, PinsStart: r.isPinned}}}}
+	queries := []*wire.Query{buildStartQuery(r.prefix, r.isPinned)}
 	if len(batch) > 0 {
 		queries = append(queries, buildMultiGetQuery(batch, nil, nil))
 	}
@@ -156,7 +156,7 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 		return nil, nil, err
 	}
 	start = answers[0].Result.GetChanges()
-	r.point = &wire.LogPoint{Sequence: start.GetNext().GetSequence() - 1, TimeNs: start.GetStartTimeNs(), IsPinned: r.isPinned}
+	r.point = convertStartPoint(start, r.isPinned)
 	// readKeys splits a batch that is too large, and reports any other refusal.
 	if len(batch) == 0 || answers[1].Result.Code != wire.Code_CODE_OK || answers[1].LastChange > r.point.Sequence {
 		return start, r.contendedKeys, nil
@@ -168,6 +168,16 @@ func (r *snapshotRound) readStart(ctx context.Context) (start *wire.ChangePage, 
 	}
 	r.addResults(results)
 	return start, r.contendedKeys[len(batch):], checkResults(results)
+}
+
+// buildStartQuery asks for a point that follows all writes saved before the query (R9).
+func buildStartQuery(prefix string, isPinned bool) *wire.Query {
+	return &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: prefix, IsStart: true, PinsStart: isPinned}}}
+}
+
+// convertStartPoint takes the answer to buildStartQuery.
+func convertStartPoint(start *wire.ChangePage, isPinned bool) *wire.LogPoint {
+	return &wire.LogPoint{Sequence: start.GetNext().GetSequence() - 1, TimeNs: start.GetStartTimeNs(), IsPinned: isPinned}
 }
 
 // isAfterPoint reports a result that shows a change or an expiry that follows the point. A deletion's time can

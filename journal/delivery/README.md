@@ -38,3 +38,4 @@
 | [0850-exact-imports](0850-exact-imports.md) | An import is exact and complete, or fails |
 | [0852-safe-delivery-defaults](0852-safe-delivery-defaults.md) | Variable names, denials and partial quotas |
 | [1091-csi-provider](1091-csi-provider.md) | The CSI provider |
+| [1150-a-volume-at-one-point](1150-a-volume-at-one-point.md) | Reading a CSI volume at one point |

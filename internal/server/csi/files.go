@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -57,20 +58,16 @@ func checkFilePaths(objects []object) error {
 	return nil
 }
 
-// expandPrefixes returns one object for each file.
-func expandPrefixes(ctx context.Context, session *client.Session, objects []object) (expanded []object, err error) {
+// expandPrefixes returns one object for each file. keys must include all keys under the prefixes that have a value.
+func expandPrefixes(objects []object, keys []string) (expanded []object, err error) {
 	for _, o := range objects {
 		if o.Key != "" {
 			expanded = append(expanded, o)
 			continue
 		}
-		for key, err := range session.List(ctx, o.Prefix, client.ListOptions{IsRecursive: true, Limit: client.MaxGetManyKeys + 1}) {
-			if err != nil {
-				return nil, err
-			}
-			expanded = append(expanded, object{Key: key, Path: path.Join(o.Path, strings.TrimPrefix(key, o.Prefix)), mode: o.mode})
-			if len(expanded) > client.MaxGetManyKeys {
-				break
+		for _, key := range keys {
+			if suffix, isUnderPrefix := strings.CutPrefix(key, o.Prefix); isUnderPrefix {
+				expanded = append(expanded, object{Key: key, Path: path.Join(o.Path, suffix), mode: o.mode})
 			}
 		}
 	}
@@ -83,18 +80,18 @@ func expandPrefixes(ctx context.Context, session *client.Session, objects []obje
 	return expanded, nil
 }
 
-// readCurrentVersions reads the objects without a version in one state, so the files hold all of a transaction or none.
+// readCurrentVersions lists the prefixes and reads the objects without a version in one state, so the files hold
+// all of a transaction or none.
 func readCurrentVersions(ctx context.Context, session *client.Session, objects []object) (map[string]client.Secret, error) {
-	var keys []string
+	var selection client.Selection
 	for _, o := range objects {
-		if o.version == 0 && !slices.Contains(keys, o.Key) {
-			keys = append(keys, o.Key)
+		if o.Key == "" {
+			selection.Prefixes = append(selection.Prefixes, o.Prefix)
+		} else if o.version == 0 {
+			selection.Keys = append(selection.Keys, o.Key)
 		}
 	}
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	results, err := session.GetMany(ctx, keys...)
+	results, err := session.GetSelection(ctx, selection)
 	secrets := map[string]client.Secret{}
 	for _, result := range results {
 		if result.Err != nil {
@@ -107,7 +104,14 @@ func readCurrentVersions(ctx context.Context, session *client.Session, objects [
 
 // readFiles returns the whole content of a volume.
 func readFiles(ctx context.Context, session *client.Session, objects []object) (*v1alpha1.MountResponse, error) {
-	files, err := expandPrefixes(ctx, session, objects)
+	if _, err := expandPrefixes(objects, nil); err != nil { // A conflict among the named keys' paths needs no read.
+		return nil, err
+	}
+	currentSecrets, err := readCurrentVersions(ctx, session, objects)
+	if err != nil {
+		return nil, err
+	}
+	files, err := expandPrefixes(objects, slices.Sorted(maps.Keys(currentSecrets)))
 	if err != nil {
 		return nil, err
 	}
@@ -118,10 +122,6 @@ func readFiles(ctx context.Context, session *client.Session, objects []object) (
 	}
 	if len(files) == 0 {
 		addFile(emptyMarkerPath, defaultFileMode, nil, 0)
-	}
-	currentSecrets, err := readCurrentVersions(ctx, session, files)
-	if err != nil {
-		return nil, err
 	}
 	totalBytes := 0
 	for _, file := range files {

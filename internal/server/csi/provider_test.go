@@ -8,11 +8,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"sigs.k8s.io/secrets-store-csi-driver/provider/v1alpha1"
@@ -97,6 +99,7 @@ func TestProvider(t *testing.T) {
 	f := startFixture(t)
 	t.Run("Objects", f.testObjects)
 	t.Run("Rotation", f.testRotation)
+	t.Run("ConcurrentTransactions", f.testConcurrentTransactions)
 	t.Run("Errors", f.testErrors)
 	t.Run("CachedSessions", f.testCachedSessions)
 	t.Run("ReloadAndLostQuorum", f.testReloadAndLostQuorum)
@@ -128,6 +131,30 @@ func (f *fixture) testRotation(t *testing.T) {
 	}
 	f.cluster.RequireCommand(0, "kv", "delete", "org1/default/rotated/key")
 	f.requireFiles(t, jwt, objects, map[string]string{".empty": ""})
+}
+
+// Each transaction adds a key under the prefix, and stores the number of those keys outside it.
+func (f *fixture) testConcurrentTransactions(t *testing.T) {
+	const transactionCount, objects = 60, "- prefix: org1/default/added/\n- key: org1/default/count"
+	jwt := f.signToken("api")
+	f.putValue(t, "count", "0")
+	f.requireFiles(t, jwt, objects, map[string]string{"count": "0"})
+	var writer errgroup.Group
+	var isWriterDone atomic.Bool
+	writer.Go(func() (err error) {
+		defer isWriterDone.Store(true)
+		for number := 1; number <= transactionCount && err == nil; number++ {
+			text := strconv.Itoa(number)
+			_, err = f.operator.Commit(endtoend.NewContext(t), client.NewPut("org1/default/added/"+text, nil), client.NewPut("org1/default/count", []byte(text)))
+		}
+		return err
+	})
+	defer func() { require.NoError(t, writer.Wait()) }()
+	for !isWriterDone.Load() {
+		response, err := f.mountObjects(t, jwt, objects)
+		require.NoError(t, err)
+		require.Equal(t, csitest.GetContents(response)["count"], strconv.Itoa(len(response.Files)-1))
+	}
 }
 
 func (f *fixture) testErrors(t *testing.T) {
