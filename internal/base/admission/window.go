@@ -6,10 +6,13 @@ import (
 	"time"
 )
 
+// minSourceCount sources can always hold a slot of a Window.
+const minSourceCount = 16
+
 // WindowConfig describes a Window.
 type WindowConfig struct {
 	MinSize, InitialSize, MaxSize int
-	// The window grows by one for each holder that ends within TargetDuration while others wait, and shrinks by one
+	// The window grows by one for each holder that completes within TargetDuration while others wait, and shrinks by one
 	// for each that takes longer.
 	TargetDuration time.Duration
 	// MaxDuration ends the slot of a holder that has not released it.
@@ -35,8 +38,9 @@ func NewWindow[Source comparable](config WindowConfig) *Window[Source] {
 	return &Window[Source]{config: config, queue: queue, size: config.InitialSize, holderCounts: map[Source]int{}}
 }
 
-// Acquire waits for a slot, or returns the error of ctx. release may be called repeatedly.
-func (w *Window[Source]) Acquire(ctx context.Context, source Source) (release func(), err error) {
+// Acquire waits for a slot, or returns the error of ctx. Only the first call of release counts. Abandoned work says
+// nothing about spare capacity, so its isCompleted is false.
+func (w *Window[Source]) Acquire(ctx context.Context, source Source) (release func(isCompleted bool), err error) {
 	if !w.admitNewSource(source) {
 		if err := w.queue.Acquire(ctx, source); err != nil {
 			return nil, err
@@ -46,20 +50,21 @@ func (w *Window[Source]) Acquire(ctx context.Context, source Source) (release fu
 		w.mutex.Unlock()
 	}
 	startTime := time.Now()
-	releaseOnce := sync.OnceFunc(func() { w.releaseSlot(source, time.Since(startTime)) })
-	expiry := time.AfterFunc(w.config.MaxDuration, releaseOnce)
-	return func() {
+	var once sync.Once
+	releaseOnce := func(isCompleted bool) { once.Do(func() { w.releaseSlot(source, time.Since(startTime), isCompleted) }) }
+	expiry := time.AfterFunc(w.config.MaxDuration, func() { releaseOnce(false) })
+	return func(isCompleted bool) {
 		expiry.Stop()
-		releaseOnce()
+		releaseOnce(isCompleted)
 	}, nil
 }
 
-// admitNewSource exceeds the window for a source without a slot if fewer than MinSize/2 sources hold all of them.
+// admitNewSource exceeds the window for a source without a slot if fewer than minSourceCount sources hold all of them.
 // So a few silent sources delay nobody else.
 func (w *Window[Source]) admitNewSource(source Source) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.holderCounts[source] > 0 || len(w.holderCounts) >= w.config.MinSize/2 {
+	if w.holderCounts[source] > 0 || len(w.holderCounts) >= minSourceCount {
 		return false
 	}
 	w.holderCounts[source]++
@@ -67,7 +72,7 @@ func (w *Window[Source]) admitNewSource(source Source) bool {
 	return true
 }
 
-func (w *Window[Source]) releaseSlot(source Source, duration time.Duration) {
+func (w *Window[Source]) releaseSlot(source Source, duration time.Duration, isCompleted bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.holderCounts[source]--
@@ -78,7 +83,7 @@ func (w *Window[Source]) releaseSlot(source Source, duration time.Duration) {
 	case isSlow && w.size > w.config.MinSize:
 		w.size--
 		w.queue.takeSlot()
-	case !isSlow && w.size < w.config.MaxSize && w.queue.CountWaiters() > 0:
+	case !isSlow && isCompleted && w.size < w.config.MaxSize && w.queue.CountWaiters() > 0:
 		w.size++
 		w.queue.Release()
 	}

@@ -20,10 +20,10 @@ func runBurst(t *testing.T, window *Window[int], holderCount int, work func(inde
 	var holders sync.WaitGroup
 	for index := range holderCount {
 		holders.Go(func() {
-			release, err := window.Acquire(t.Context(), index)
+			release, err := window.Acquire(t.Context(), 0)
 			if assert.NoError(t, err) {
 				work(index)
-				release()
+				release(true)
 			}
 		})
 		synctest.Wait()

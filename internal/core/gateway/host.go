@@ -26,12 +26,17 @@ type Host struct {
 	id              uint64
 	sink            Sink
 	onAuthenticated func()
+	// OnAnswered, if set before the first packet, is called once all but f of the host's channels, and at least
+	// f+1, have received a record. The replicas have then paid for its handshakes. It must not block.
+	OnAnswered func()
 
 	// The owner's mutex guards the rest. routes is by member, and grows when needed.
 	routes []*route
 	routed quorum.MemberSet
 	// attached have a route that has carried more than probes.
 	attached quorum.MemberSet
+	// answered have sent a record.
+	answered quorum.MemberSet
 	// withSession have stated that a channel of this connection has a session.
 	withSession                       quorum.MemberSet
 	isAuthenticated                   bool
@@ -148,6 +153,20 @@ func (h *Host) forgetRoute(member int) {
 		h.routes[member] = nil
 		h.routed.Remove(member)
 		h.attached.Remove(member)
+	}
+}
+
+func (h *Host) recordAnswer(member int, record []byte) {
+	if channel.PeekFlags(record)&channel.FlagHasSession != 0 {
+		h.recordSession(member)
+	}
+	if h.OnAnswered == nil {
+		return
+	}
+	h.answered.Add(member)
+	if faultCount := h.owner.getFaultCount(); h.answered.GetCount() > faultCount && (h.attached&^h.answered).GetCount() <= faultCount {
+		h.OnAnswered()
+		h.OnAnswered = nil
 	}
 }
 

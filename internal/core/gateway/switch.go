@@ -125,8 +125,8 @@ func (s *Switch) HandleLinkPacket(member int, packet channel.Packet, effects *Ef
 	if packet.Kind == channel.ClosePacket {
 		delete(s.links[member].routes, packet.Address)
 		host.forgetRoute(member)
-	} else if packet.Kind == channel.RecordPacket && channel.PeekFlags(packet.Body)&channel.FlagHasSession != 0 {
-		host.recordSession(member)
+	} else if packet.Kind == channel.RecordPacket {
+		host.recordAnswer(member, packet.Body)
 	}
 	packet.Address = current.hostAddress
 	host.sink.QueuePacket(packet)

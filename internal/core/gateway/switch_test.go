@@ -118,3 +118,13 @@ func TestG2OwnMemberAloneAuthenticatesHost(t *testing.T) {
 	f.sendReply(ownMember, 0, channel.FlagHasSession)
 	require.True(t, f.isAuthenticated)
 }
+
+func TestHostIsAnsweredOnceAllButFChannelsHaveARecord(t *testing.T) {
+	f, callCount := newFixture(t), 0
+	f.host.OnAnswered = func() { callCount++ }
+	for member, expectedCount := range []int{0, 0, 0, 0, 1, 1, 1} {
+		f.sendReply(member, 0, 0) // A refused session must not hold up the next host.
+		f.sendReply(member, 0, 0)
+		require.Equal(t, expectedCount, callCount)
+	}
+}

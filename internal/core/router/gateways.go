@@ -33,6 +33,8 @@ const NoMember = -1
 type Dial struct {
 	Member, Index int
 	Members       *membership.MemberList
+	// IsNewHost reports that no channel has a session. A gateway queues such dials, which lead to handshakes.
+	IsNewHost bool
 	// Cancel, if the driver sets it in DialGateway, is called when the Router abandons the dial or the connection.
 	Cancel func()
 }
@@ -75,9 +77,13 @@ func (g *gateway) getSink() channel.Sink {
 func (r *Router) connectGateway(g *gateway) {
 	if g.useTime = r.now; g.dial == nil && !r.now.Before(g.redialTime) {
 		g.dial = &Dial{Member: max(NoMember, g.index-r.config.GatewayCount), Index: g.index, Members: r.host.GetMembers()}
-		g.dialTime = r.now
+		g.dial.IsNewHost, g.dialTime = !r.hasSession(), r.now
 		r.config.Driver.DialGateway(g.dial)
 	}
+}
+
+func (r *Router) hasSession() bool {
+	return slices.ContainsFunc(r.channels, func(c *memberChannel) bool { return c.state == open && c.stream.HasSession() })
 }
 
 // HandleGatewayConnected returns false if the driver must close the connection.

@@ -169,6 +169,10 @@ func (r *Router) listHomeGateways() []*gateway {
 
 func (r *Router) closeUnusedGateways() {
 	for _, g := range r.gateways {
+		if g.dial != nil && g.sink == nil && g.dial.IsNewHost && r.hasSession() { // A new dial would skip the gateway's queue.
+			r.closeGateway(g, errUnused)
+			r.scheduleDeadline(r.now)
+		}
 		if g.sink == nil || slices.Contains(r.listHomeGateways(), g) {
 			continue
 		}

@@ -6,9 +6,11 @@ import (
 	"container/list"
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/admission"
 	"github.com/rivenmoor/heptad/internal/base/retry"
 )
 
@@ -35,18 +37,20 @@ type Acceptor struct {
 
 	mutex sync.Mutex
 	// All hold *Conn, oldest first. Those in served have had an answer without authentication.
-	unserved, served, authenticated list.List
+	queued, unserved, served, authenticated list.List
+	window                                  *admission.Window[netip.Prefix]
 }
 
 // Conn is an accepted connection.
 type Conn struct {
-	TCP        net.Conn
-	acceptor   *Acceptor
-	acceptTime time.Time
-	cancel     context.CancelFunc
-	owner      *list.List // Nil once the connection is removed.
-	element    *list.Element
-	timer      *time.Timer
+	TCP          net.Conn
+	acceptor     *Acceptor
+	acceptTime   time.Time
+	cancel       context.CancelFunc
+	owner        *list.List // Nil once the connection is removed.
+	element      *list.Element
+	timer        *time.Timer
+	endAdmission func(isCompleted bool)
 	// HandshakeContext ends when the connection is evicted or closed.
 	HandshakeContext context.Context
 }
@@ -79,7 +83,7 @@ func (a *Acceptor) Run(ctx context.Context, serve func(context.Context, *Conn)) 
 }
 
 func (a *Acceptor) addConnection(ctx context.Context, tcp net.Conn) *Conn {
-	accepted := &Conn{TCP: tcp, acceptor: a, acceptTime: time.Now()}
+	accepted := &Conn{TCP: tcp, acceptor: a, acceptTime: time.Now(), endAdmission: func(bool) {}}
 	accepted.HandshakeContext, accepted.cancel = context.WithCancel(ctx)
 	accepted.timer = time.AfterFunc(a.Timeout, accepted.close)
 	a.mutex.Lock()
@@ -90,6 +94,7 @@ func (a *Acceptor) addConnection(ctx context.Context, tcp net.Conn) *Conn {
 
 func (a *Acceptor) removeConnection(accepted *Conn) {
 	accepted.timer.Stop()
+	accepted.endAdmission(false)
 	accepted.close()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -100,6 +105,7 @@ func (a *Acceptor) removeConnection(accepted *Conn) {
 func (a *Acceptor) makeSpace() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.evictQueuedIfFull()
 	limit := a.MaxUnauthenticated
 	if a.MaxOpen > 0 {
 		limit = max(1, min(limit, a.MaxOpen-a.authenticated.Len()))
@@ -128,6 +134,16 @@ func (c *Conn) moveTo(owner *list.List) {
 	}
 }
 
+// moveBetween does nothing unless the connection is in source. Its protection from eviction starts again.
+func (c *Conn) moveBetween(source, target *list.List) {
+	c.acceptor.mutex.Lock()
+	defer c.acceptor.mutex.Unlock()
+	if c.owner == source {
+		c.moveTo(target)
+		c.acceptTime = time.Now()
+	}
+}
+
 // close also takes a waiting handshake out of its queue.
 func (c *Conn) close() {
 	_ = c.TCP.Close()
@@ -136,15 +152,13 @@ func (c *Conn) close() {
 
 // MarkServed records that an unauthenticated connection has had an answer, as to the issuer check of a login.
 func (c *Conn) MarkServed() {
-	c.acceptor.mutex.Lock()
-	defer c.acceptor.mutex.Unlock()
-	if c.owner == &c.acceptor.unserved {
-		c.moveTo(&c.acceptor.served)
-	}
+	c.endAdmission(true)
+	c.moveBetween(&c.acceptor.unserved, &c.acceptor.served)
 }
 
 // EndAuthentication exempts the connection from eviction and the timeout. It may be repeated.
 func (c *Conn) EndAuthentication() {
+	c.endAdmission(true)
 	c.timer.Stop()
 	c.acceptor.mutex.Lock()
 	defer c.acceptor.mutex.Unlock()

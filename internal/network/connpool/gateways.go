@@ -58,13 +58,14 @@ func (p *Pool) connectGateway(ctx context.Context, dial *router.Dial) (*transpor
 	} else {
 		address, member = p.getAddress(dial.Members, dial.Member), dial.Member
 	}
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	tcp, err := p.dialTCP(ctx, address, connectTimeout)
+	tcp, err := p.dialTCP(dialContext, address, connectTimeout)
 	if err != nil {
 		return nil, err
 	}
-	return transport.Connect(ctx, tcp, transport.NewClientConfig(transport.GatewayProtocol, dial.Members, member), gatewaynet.HostOptions)
+	config := transport.NewClientConfig(transport.GatewayProtocol, dial.Members, member)
+	return gatewaynet.ConnectHost(ctx, tcp, config, dial.IsNewHost, handshakeTimeout)
 }
 
 // serveGateway returns why the connection failed or ended.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/gateway"
+	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -86,13 +87,13 @@ func (g *Gateway) Run(ctx context.Context) {
 	}
 }
 
-// ServeHost takes a connection with transport.GatewayProtocol, and returns when that has ended. onAuthenticated,
-// which must not block, is called once the replicas have accepted a session on it.
-func (g *Gateway) ServeHost(conn *transport.Conn, onAuthenticated func()) {
+// ServeHost takes a connection with transport.GatewayProtocol, and returns when that has ended.
+func (g *Gateway) ServeHost(conn *transport.Conn, accepted *acceptor.Conn) {
 	<-g.isStarted
 	conn.SetOptions(HostOptions)
 	packets, effects := NewHostConn(conn), &gateway.Effects{}
-	host := g.core.AddHost(g.config.WrapSink(packets), onAuthenticated, effects)
+	host := g.core.AddHost(g.config.WrapSink(packets), accepted.EndAuthentication, effects)
+	host.OnAnswered = accepted.MarkServed
 	effects.Flush()
 	err := packets.ReceiveBatches(func(batch []channel.Packet) (err error) {
 		defer effects.Flush()

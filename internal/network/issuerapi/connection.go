@@ -248,7 +248,7 @@ func (e *endpoint) dialIssuer(ctx context.Context, isLogin bool, onQueued func()
 		transport.AddTicket(tlsConfig, CreateTicket(e.config.ClusterID, e.config.Enrollment, time.Now()))
 	}
 	if isLogin {
-		transport.MarkLogin(tlsConfig)
+		transport.MarkNewSession(tlsConfig)
 	}
 	var certificates []*x509.Certificate
 	verifyConnection := tlsConfig.VerifyConnection

@@ -43,8 +43,8 @@ type Options struct {
 	OnProgress func(byteCount int)
 	// RedeemTicket, if set, reports whether a ticket from AddTicket exempts Accept from its limiter.
 	RedeemTicket func(ticket []byte) bool
-	// AdmitLogin, if set, is called by Accept before its limiter for a client that has used MarkLogin. It may block.
-	AdmitLogin func() error
+	// AdmitNewSession, if set, is called by Accept before its limiter for a client that has used MarkNewSession. It may block.
+	AdmitNewSession func() error
 	// OnAdmission, if set, is called by Accept when its limiter admits the handshake.
 	OnAdmission func()
 	// SendsQueueNotice makes Accept tell a client that its handshake waits. Connect calls OnQueued, if set, for each notice.

@@ -25,8 +25,8 @@ const (
 // ticketPrefix marks the ALPN entry that carries a ticket. A server reads it before it computes anything.
 const ticketPrefix = "heptad-ticket:"
 
-// loginMarker is the ALPN entry of a connection that is dialed for a login.
-const loginMarker = "heptad-login"
+// newSessionMarker is the ALPN entry of a connection that is dialed for a login, or by a host without a session.
+const newSessionMarker = "heptad-new-session"
 
 var errHandshakeAbandoned = errors.New("the client closed the connection before its handshake was admitted")
 
@@ -59,8 +59,10 @@ func AddTicket(config *tls.Config, ticket []byte) {
 	config.NextProtos = append(config.NextProtos, ticketPrefix+string(ticket))
 }
 
-// MarkLogin makes a client's handshake wait for the server's Options.AdmitLogin.
-func MarkLogin(config *tls.Config) { config.NextProtos = append(config.NextProtos, loginMarker) }
+// MarkNewSession makes a client's handshake wait for the server's Options.AdmitNewSession.
+func MarkNewSession(config *tls.Config) {
+	config.NextProtos = append(config.NextProtos, newSessionMarker)
+}
 
 func findTicket(hello *tls.ClientHelloInfo) []byte {
 	for _, name := range hello.SupportedProtos {
@@ -90,8 +92,8 @@ func (h *limitedHandshake) waitForAdmission(hello *tls.ClientHelloInfo) error {
 	if h.options.SendsQueueNotice {
 		defer scheduleQueueNotices(h.tcp)()
 	}
-	if h.options.AdmitLogin != nil && slices.Contains(hello.SupportedProtos, loginMarker) {
-		if err := h.options.AdmitLogin(); err != nil {
+	if h.options.AdmitNewSession != nil && slices.Contains(hello.SupportedProtos, newSessionMarker) {
+		if err := h.options.AdmitNewSession(); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,7 @@ type server struct {
 	network   *gatewaynet.Gateway
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
+	hosts     *acceptor.Acceptor
 
 	warningLimiter                       rate.Sometimes
 	handshakeCount, failedHandshakeCount atomic.Uint64
@@ -67,6 +68,11 @@ func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger,
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	defer listener.Close()
+	fileLimit := transport.GetFileLimit()
+	s.hosts = &acceptor.Acceptor{
+		Listener: listener, MaxUnauthenticated: maxUnauthenticatedHosts, MaxOpen: max(fileLimit/2, fileLimit-reservedFileCount),
+		Timeout: hostAuthenticationTimeout, LogWarning: s.logWarning,
+	}
 	stopMonitoring, err := monitoring.Start(settings.Monitoring, s.buildMonitoredProcess(), logger)
 	if err != nil {
 		return err
@@ -79,18 +85,13 @@ func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger,
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	fileLimit := transport.GetFileLimit()
-	hosts := &acceptor.Acceptor{
-		Listener: listener, MaxUnauthenticated: maxUnauthenticatedHosts, MaxOpen: max(fileLimit/2, fileLimit-reservedFileCount),
-		Timeout: hostAuthenticationTimeout, LogWarning: s.logWarning,
-	}
 	workers.Go(func() { s.network.Run(ctx) })
-	workers.Go(func() { hosts.Run(ctx, s.serveHost) })
+	workers.Go(func() { s.hosts.Run(ctx, s.serveHost) })
 	return files.pollFiles(ctx)
 }
 
 func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
-	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, gatewaynet.HostOptions)
+	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, accepted.AddAdmission(gatewaynet.HostOptions))
 	if err != nil {
 		s.failedHandshakeCount.Add(1)
 		s.logger.Debug("a host's handshake failed", "error", err)
@@ -98,7 +99,7 @@ func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
 	}
 	defer conn.Close()
 	s.handshakeCount.Add(1)
-	s.network.ServeHost(conn, accepted.EndAuthentication)
+	s.network.ServeHost(conn, accepted)
 }
 
 func (s *server) logWarning(message string, attributes ...any) {

@@ -44,6 +44,7 @@ func (s *server) collectMetrics(metrics chan<- prometheus.Metric) {
 	}
 	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	emitMetric(gauge, "hosts", "Connected hosts.", float64(statistics.HostCount))
+	emitMetric(gauge, "waiting_hosts", "New hosts that wait for admission.", float64(s.hosts.CountQueued()))
 	emitMetric(gauge, "routes", "Channels between a host and a replica that use this gateway.", float64(statistics.RouteCount))
 	emitMetric(gauge, "member_list_version", "Version of the member list in use.", float64(members.Version))
 	emitMetric(gauge, "certificate_expiry_timestamp_seconds", "When the credential expires.", float64(s.files.identity.Load().notAfter.Unix()))

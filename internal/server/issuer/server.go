@@ -25,9 +25,9 @@ const (
 
 // loginWindow bounds the logins between their handshake and their response. A new host opens its channels to all
 // replicas in that time (R10), so this also paces its gateway and the replicas. TargetDuration exceeds three round
-// trips between sites, and is below the delay after which a host repeats its handshakes through another gateway.
+// trips between sites, and is below the delay after which a host takes its requests for stalled.
 var loginWindow = admission.WindowConfig{
-	MinSize: 32, InitialSize: 128, MaxSize: 1024, TargetDuration: 500 * time.Millisecond, MaxDuration: 5 * time.Second,
+	MinSize: 32, InitialSize: 128, MaxSize: 1024, TargetDuration: 400 * time.Millisecond, MaxDuration: 5 * time.Second,
 }
 
 // serveListener closes listener when ctx ends, and returns once every connection has ended.
@@ -70,15 +70,15 @@ func (s *service) redeemTicket(ticket []byte) bool {
 func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, socket net.Conn, tlsConfig *tls.Config, limiter transport.HandshakeLimiter) {
 	timeout := time.AfterFunc(requestTimeout, entry.cancel)
 	defer timeout.Stop()
-	isReserved, idleTimeout, endLogin := false, requestTimeout, func() {}
-	defer func() { endLogin() }()
+	isReserved, idleTimeout, endLogin := false, requestTimeout, func(bool) {}
+	defer func() { endLogin(false) }()
 	connection, err := transport.Accept(ctx, socket, tlsConfig, limiter, transport.Options{
 		MaxFrameBytes: issuerapi.MaxRequestBytes,
 		// A caller waits for each response, so the send queue needs room for one message only.
 		MaxQueuedBytes:   1,
 		SendsQueueNotice: true,
 		OnAdmission:      func() { s.connections.setClass(entry, classAnonymous) },
-		AdmitLogin: func() error {
+		AdmitNewSession: func() error {
 			timeout.Stop()
 			defer timeout.Reset(requestTimeout)
 			release, err := s.loginStarts.Acquire(ctx, transport.GetSource(socket.RemoteAddr()))
@@ -111,7 +111,7 @@ func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, s
 		}
 		response, isAuthenticated := s.handleRequest(ctx, channel, frame)
 		stopNotices()
-		endLogin()
+		endLogin(isAuthenticated)
 		if isAuthenticated {
 			idleTimeout = issuerapi.IdleTimeout + requestTimeout
 			s.connections.setClass(entry, classAuthenticated)

@@ -68,7 +68,8 @@ func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 }
 
 func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.Conn) {
-	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, transport.Options{MaxFrameBytes: maxUnauthenticatedFrameBytes})
+	options := accepted.AddAdmission(transport.Options{MaxFrameBytes: maxUnauthenticatedFrameBytes})
+	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, options)
 	if err != nil {
 		s.monitor.recordFailedHandshake(err)
 		return
@@ -81,5 +82,5 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.C
 	}
 	s.monitor.clientConnectionCount.Add(1)
 	defer s.monitor.clientConnectionCount.Add(-1)
-	s.getGateway().ServeHost(conn, accepted.EndAuthentication)
+	s.getGateway().ServeHost(conn, accepted)
 }

@@ -29,9 +29,9 @@ import (
 const (
 	fleetKey = "org1/default/fleet"
 	// hostsPerProcess keeps a process within a limit of 20,000 open files.
-	hostsPerProcess = 2500
+	hostsPerProcess = 1250
 	// pacedConcurrency is per process.
-	pacedConcurrency = 32
+	pacedConcurrency = 16
 )
 
 var (

@@ -110,7 +110,7 @@ func (s *fleetStep) runOnHosts(hosts []fleetHost) error {
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
-				result.ErrorCounts[fmt.Sprintf("%.100s", err)]++
+				result.ErrorCounts[fmt.Sprintf("%.70s", err)]++
 			} else {
 				result.EndTimes = append(result.EndTimes, endTime)
 			}
