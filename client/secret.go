@@ -38,12 +38,17 @@ func (s *Session) Get(ctx context.Context, key string) (Secret, error) {
 
 // GetVersion is Get for one of the key's retained versions. Version 0 selects the current one.
 func (s *Session) GetVersion(ctx context.Context, key string, version uint64) (Secret, error) {
+	return s.readSecret(ctx, key, version, 0)
+}
+
+// readSecret takes minSequence as readThrough does.
+func (s *Session) readSecret(ctx context.Context, key string, version, minSequence uint64) (Secret, error) {
 	parsed, err := operation.ParseKey(key)
 	if err != nil {
 		return Secret{}, newInvalidError(err)
 	}
 	s.prefetchDataKeys(ctx, key, parsed.Namespace)
-	answer, err := s.read(ctx, key, wire.NewGetQuery(key, version))
+	answer, err := s.readThrough(ctx, key, wire.NewGetQuery(key, version), minSequence)
 	value := answer.Result.GetValue()
 	secret := convertSecret(value, answer.LastChange)
 	if err != nil {

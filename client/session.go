@@ -140,9 +140,14 @@ func (s *Session) Prefetch(ctx context.Context, namespaces ...string) error {
 }
 
 // read returns a verified answer. If its code is an error, it returns both.
-func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (answer connpool.ReadResult, err error) {
+func (s *Session) read(ctx context.Context, subject string, query *wire.Query) (connpool.ReadResult, error) {
+	return s.readThrough(ctx, subject, query, 0)
+}
+
+// readThrough is read as of minSequence or later. A correct member must have executed that block.
+func (s *Session) readThrough(ctx context.Context, subject string, query *wire.Query, minSequence uint64) (answer connpool.ReadResult, err error) {
 	err = s.renewer.runAdmitted(ctx, func() (err error) {
-		if answer, err = s.replicas.Read(ctx, query); err != nil {
+		if answer, err = s.replicas.ReadThrough(ctx, query, minSequence); err != nil {
 			return convertReadError(err, subject)
 		}
 		return convertCode(answer.Result.Code, subject)

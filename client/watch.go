@@ -74,7 +74,7 @@ func convertChangeKind(kind wire.ChangeKind) ChangeKind {
 	return changeKinds[kind]
 }
 
-// Change is one entry of the change log. It has no value: read that with GetVersion or Get.
+// Change is one entry of the change log. It has no value: read that with GetVersion or Get, or use WatchSecret.
 type Change struct {
 	Key  string     `json:"key"`
 	Kind ChangeKind `json:"kind"`
@@ -97,6 +97,8 @@ type WatchOptions struct {
 type Watcher struct {
 	session     *Session
 	keyOrPrefix string
+	// readsValue is set in a SecretWatcher.
+	readsValue bool
 	// watch is replaced when a new login resumes it.
 	watch       atomic.Pointer[connpool.Watch]
 	isClosed    atomic.Bool
@@ -121,7 +123,7 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 func (w *Watcher) startWatch(ctx context.Context, from Cursor) error {
 	return w.session.renewer.runAdmitted(ctx, func() error {
 		notAfter := w.session.renewer.notAfter.Load()
-		watch, err := w.session.replicas.Watch(ctx, w.keyOrPrefix, connpool.Cursor(from))
+		watch, err := w.openWatch(ctx, from)
 		if err != nil {
 			return convertWatchError(err, w.keyOrPrefix)
 		}
@@ -131,6 +133,13 @@ func (w *Watcher) startWatch(ctx context.Context, from Cursor) error {
 		}
 		return nil
 	})
+}
+
+func (w *Watcher) openWatch(ctx context.Context, from Cursor) (*connpool.Watch, error) {
+	if w.readsValue {
+		return w.session.replicas.WatchValue(w.keyOrPrefix)
+	}
+	return w.session.replicas.Watch(ctx, w.keyOrPrefix, connpool.Cursor(from))
 }
 
 func (w *Watcher) receivePages(ctx context.Context) ([]*wire.ChangePage, error) {

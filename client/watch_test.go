@@ -113,3 +113,22 @@ func TestR6EmptyWatchResultRepeatsLastPage(t *testing.T) {
 		require.Equal(t, []client.Change{{Key: testKey, Kind: client.ChangePut, Version: 1, Sequence: 1, Cursor: client.Cursor{Sequence: 1, Offset: 1}}}, changes)
 	}
 }
+
+// The scripted replicas send no hints.
+func TestR6SecretWatcherDeliversWithoutHints(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	c.requirePut(session, "first")
+	watcher, err := session.WatchSecret(c.ctx, testKey)
+	require.NoError(t, err)
+	secret, err := watcher.Next(c.ctx)
+	require.NoError(t, err)
+	require.Equal(t, "first", string(secret.Value))
+	c.requirePut(session, "second")
+	secret, err = watcher.Next(c.ctx)
+	require.NoError(t, err)
+	require.Equal(t, "second", string(secret.Value))
+	watcher.Close()
+	_, err = watcher.Next(c.ctx)
+	require.ErrorIs(t, err, client.ErrClosed)
+}

@@ -38,6 +38,8 @@ type Watch struct {
 
 	// watchSet.mutex guards the rest.
 	hints quorum.HintTally
+	// valuePacer is set only by WatchValue. The watchSet does not read for such a watch.
+	valuePacer *quorum.Pacer
 	// isDue is set from the scheduling of a read until its end. Hints are only recorded meanwhile.
 	isDue bool
 	// readCursor follows the last verified read, and deliveredCursor what Next has returned.
@@ -69,15 +71,19 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*
 		session: s, keyOrPrefix: keyOrPrefix, wakeup: make(chan struct{}, 1),
 		readCursor: from, deliveredCursor: from, verifiedSequence: sequence,
 	}
+	return watch, s.subscribeWatch(watch)
+}
+
+func (s *Session) subscribeWatch(watch *Watch) error {
 	if err := s.pool.watches.addWatch(watch); err != nil {
-		return nil, err
+		return err
 	}
 	now := s.pool.lockHost()
 	defer s.pool.unlockHost(now)
 	if s.pool.watches.isActive(watch) { // Its first read may have ended it, and a surplus subscription fails every check.
-		s.pool.host.Subscribe(now, s.core, watch.id, keyOrPrefix)
+		s.pool.host.Subscribe(now, s.core, watch.id, watch.keyOrPrefix)
 	}
-	return watch, nil
+	return nil
 }
 
 // readWatchStart returns a block that q replicas have executed and that no saved write follows.

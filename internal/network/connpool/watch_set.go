@@ -115,6 +115,10 @@ func (s *watchSet) scheduleRead(watch *Watch) {
 	if watch.isDue || watch.finalErr != nil || watch.changeCount >= maxBufferedChangeCount || watch.getTarget() < watch.readCursor.Sequence {
 		return
 	}
+	if watch.valuePacer != nil {
+		signalWakeup(watch.wakeup)
+		return
+	}
 	if len(s.due) == 0 {
 		signalWakeup(s.wakeup)
 	}

@@ -32,6 +32,8 @@ const (
 	actionRead
 	// actionWatch watches the key, and WatchCount-1 others that never change.
 	actionWatch
+	// actionWatchSecret adds a SecretWatcher of the key in place of its Watcher.
+	actionWatchSecret
 	// actionAwaitChange waits for a change of the watched key, and reads it.
 	actionAwaitChange
 )
@@ -55,9 +57,10 @@ type fleetResult struct {
 }
 
 type fleetHost struct {
-	client  *client.Client
-	session *client.Session
-	watcher *client.Watcher
+	client        *client.Client
+	session       *client.Session
+	watcher       *client.Watcher
+	secretWatcher *client.SecretWatcher
 }
 
 // runFleet answers each fleetStep on standard input with a fleetResult.
@@ -134,18 +137,30 @@ func (s *fleetStep) runAction(host *fleetHost, index int, settings *config.Clien
 			_, err = host.session.Watch(ctx, fmt.Sprintf("%s-idle/%d/%d", s.Key, index, count), client.WatchOptions{})
 		}
 		return err
+	case actionWatchSecret:
+		host.watcher.Close()
+		host.secretWatcher, err = host.session.WatchSecret(ctx, s.Key)
 	case actionAwaitChange:
-		_, err = host.watcher.Next(ctx)
+		if host.secretWatcher == nil {
+			_, err = host.watcher.Next(ctx)
+		}
 	case actionRead:
 	}
 	if err != nil {
 		return err
 	}
-	secret, err := host.session.Get(ctx, s.Key)
+	secret, err := host.readSecret(ctx, s.Key)
 	if err == nil && string(secret.Value) != s.ExpectedValue {
 		err = fmt.Errorf("value is %q, expected %q", secret.Value, s.ExpectedValue)
 	}
 	return err
+}
+
+func (h *fleetHost) readSecret(ctx context.Context, key string) (client.Secret, error) {
+	if h.secretWatcher != nil {
+		return h.secretWatcher.Next(ctx)
+	}
+	return h.session.Get(ctx, key)
 }
 
 func (s *fleetStep) openSession(ctx context.Context, host *client.Client, index int, settings *config.Client) (*client.Session, error) {

@@ -15,7 +15,7 @@ var watchesPerHost = flag.Int("watches", 100, "number of watches of each host in
 // BenchmarkFleetWatches measures what idle watches cost, and the time from the receipt of a change until each host
 // has its value. The times are the medians over the changes.
 func BenchmarkFleetWatches(b *testing.B) {
-	const idleDuration, changeCount = 15 * time.Second, 7
+	const idleDuration = 15 * time.Second
 	f := startFleet(b)
 	f.prepareHosts(actionLogIn, 0)
 	f.prepareHosts(actionWatch, *watchesPerHost)
@@ -23,14 +23,25 @@ func BenchmarkFleetWatches(b *testing.B) {
 	initialSeconds := f.sampleCPUSeconds()
 	time.Sleep(idleDuration)
 	f.reportCPUTime(initialSeconds, 1/idleDuration.Seconds(), "idle-cores")
+	f.measureChanges("Watch")
+	f.prepareHosts(actionWatchSecret, 0)
+	f.measureChanges("WatchSecret")
+}
 
+// measureChanges leaves fleetKey with its initial value.
+func (f *fleet) measureChanges(method string) {
+	const changeCount = 7
+	b := f.b
 	writer, changeSeconds := f.OpenSession(0), map[string]float64{}
 	var medianDelays, lastDelays []time.Duration
 	for index := range changeCount {
 		value := fmt.Sprintf("%0620d", index)
+		if index == changeCount-1 {
+			value = fleetKey
+		}
 		f.startStep(fleetStep{Action: actionAwaitChange, Concurrency: hostsPerProcess, Key: fleetKey, ExpectedValue: value})
 		time.Sleep(2 * time.Second)
-		initialSeconds = f.sampleCPUSeconds()
+		initialSeconds := f.sampleCPUSeconds()
 		_, err := writer.Put(b.Context(), fleetKey, []byte(value))
 		require.NoError(b, err)
 		receiptTime, endTimes := time.Now(), f.waitForStep()
@@ -41,12 +52,12 @@ func BenchmarkFleetWatches(b *testing.B) {
 			changeSeconds[role] += seconds - initialSeconds[role]
 		}
 	}
-	b.Logf("delays of the last host: %v", lastDelays)
+	b.Logf("%s: delays of the last host: %v", method, lastDelays)
 	slices.Sort(medianDelays)
 	slices.Sort(lastDelays)
-	b.ReportMetric(medianDelays[changeCount/2].Seconds()*1e3, "median-host-ms")
-	b.ReportMetric(lastDelays[changeCount/2].Seconds()*1e3, "last-host-ms")
+	b.ReportMetric(medianDelays[changeCount/2].Seconds()*1e3, method+"-median-ms")
+	b.ReportMetric(lastDelays[changeCount/2].Seconds()*1e3, method+"-last-ms")
 	for role, seconds := range changeSeconds {
-		b.ReportMetric(seconds*1e6/changeCount/float64(*fleetHostCount), role+"-µs/host")
+		b.ReportMetric(seconds*1e6/changeCount/float64(*fleetHostCount), method+"-"+role+"-µs/host")
 	}
 }

@@ -1,0 +1,71 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+)
+
+// SecretWatcher follows the current value of one key. A change costs one read, where a Watcher and Get take two in
+// turn. Unlike a Watcher, it skips the values that were replaced before it could read them.
+type SecretWatcher struct {
+	watcher Watcher
+	// lastChange identifies the last result of Next, and is nil before the first.
+	lastChange *secretChange
+	// deniedErr has ended the watch.
+	deniedErr error
+}
+
+type secretChange struct {
+	sequence uint64
+	index    uint32
+	isFound  bool
+}
+
+// WatchSecret follows key until Close. It sends no read, so the first Next reports a lack of access.
+func (s *Session) WatchSecret(ctx context.Context, key string) (*SecretWatcher, error) {
+	if _, err := operation.ParseKey(key); err != nil {
+		return nil, newInvalidError(err)
+	}
+	w := &SecretWatcher{watcher: Watcher{session: s, keyOrPrefix: key, readsValue: true}}
+	if err := w.watcher.startWatch(ctx, Cursor{}); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+// Next returns what Get would: at once in the first call, and then whenever the key has changed since the last result.
+// ErrNotFound is such a result. After any other error nothing is lost, and the next call reads again. ErrDenied and
+// ErrClosed end the watch. Calls of Next must not overlap.
+func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
+	session, key := w.watcher.session, w.watcher.keyOrPrefix
+	for w.deniedErr == nil {
+		watch := w.watcher.watch.Load()
+		sequence, err := watch.WaitUntilDue(ctx)
+		if err != nil {
+			if err := w.watcher.resumeWatch(ctx, watch, convertWatchError(err, key)); err != nil {
+				return Secret{}, err
+			}
+			continue
+		}
+		secret, err := session.readSecret(ctx, key, 0, sequence)
+		if errors.Is(err, ErrDenied) {
+			w.deniedErr = err
+			w.Close()
+		}
+		if isResult := err == nil || (errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDataKey)); !isResult {
+			return Secret{}, err
+		}
+		watch.MarkRead(max(sequence, secret.ChangeSequence))
+		change := secretChange{sequence: secret.ChangeSequence, index: secret.ChangeIndex, isFound: err == nil}
+		if w.lastChange == nil || *w.lastChange != change {
+			w.lastChange = &change
+			return secret, err
+		}
+	}
+	return Secret{}, w.deniedErr
+}
+
+// Close ends the watch. It may be repeated, and may overlap with Next.
+func (w *SecretWatcher) Close() { w.watcher.Close() }
