@@ -217,6 +217,9 @@ func (h *Host) HasDemand() bool {
 	return h.callCount > 0 || len(h.subscribers) > 0 || slices.ContainsFunc(h.lanes, func(current *lane) bool { return current.outstandingCount > 0 })
 }
 
+// HasSubscriptions reports that members may send hints at any time.
+func (h *Host) HasSubscriptions() bool { return len(h.subscribers) > 0 }
+
 // HasCompletions reports that the next TakeEffects has completed operations.
 func (h *Host) HasCompletions() bool { return len(h.effects.Completed) > 0 }
 

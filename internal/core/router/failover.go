@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -19,6 +20,10 @@ const (
 	// A silent channel that awaits a reply asks for an echo after a delay that doubles from minPollDelay. No echo
 	// counts behind a missing fragment, so this exposes a gateway that has passed one echo and dropped the reply.
 	minPollDelay = 250 * time.Millisecond
+	// A silent channel of a host with subscriptions asks for an echo once per hintPollInterval, which exposes a gateway
+	// that delays only hints. The time is rounded down to hintPollResolution, so that many hosts share a link's batch.
+	hintPollInterval   = time.Second
+	hintPollResolution = 100 * time.Millisecond
 	// maxLostRouteCount gateways must end a channel's route, with no echo in between, before it is replaced.
 	maxLostRouteCount = 2
 )
@@ -149,6 +154,15 @@ func (c *memberChannel) handleLostRoute(p *path, cause error) {
 	}
 }
 
+// scheduleHintPoll counts from the channel that has been silent longest, so that all share one packet.
+func (r *Router) scheduleHintPoll() {
+	r.isHintPollDue = r.host.HasSubscriptions() && slices.ContainsFunc(r.channels, func(c *memberChannel) bool {
+		isSilent := c.state == open && c.current != nil && c.awaited.number == 0
+		offset := time.Duration(c.arrivalTime.Nanosecond()) % hintPollResolution // Truncate would drop the monotonic clock.
+		return isSilent && r.isDue(c.arrivalTime.Add(hintPollInterval-offset))
+	})
+}
+
 func (c *memberChannel) advanceRoute() {
 	r := c.router
 	if c.current == nil {
@@ -160,6 +174,9 @@ func (c *memberChannel) advanceRoute() {
 	}
 	if c.awaited.number == 0 && r.host.AwaitsReply(c.member) && r.isDue(c.arrivalTime.Add(c.pollDelay)) {
 		c.pollDelay *= 2
+		c.requestEcho()
+	}
+	if c.awaited.number == 0 && r.isHintPollDue && r.now.Sub(c.arrivalTime) > hintPollInterval/2 {
 		c.requestEcho()
 	}
 	c.probeCurrentGateway()

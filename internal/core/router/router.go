@@ -60,6 +60,8 @@ type Router struct {
 
 	// hasDemand is Host.HasDemand in the current TakeEffects.
 	hasDemand bool
+	// isHintPollDue is the result of scheduleHintPoll in the current TakeEffects.
+	isHintPollDue bool
 
 	// gateways has the configured ones, and then the embedded ones by member. channels is by member. Both grow when needed.
 	gateways []*gateway
@@ -101,6 +103,7 @@ func (r *Router) TakeEffects(now time.Time, effects *Effects) {
 	}
 	effects.Dials, r.hasDemand = nil, r.host.HasDemand()
 	r.sendFragments()
+	r.scheduleHintPoll()
 	for _, c := range r.channels {
 		switch c.state {
 		case opening:

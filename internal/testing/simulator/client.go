@@ -51,6 +51,8 @@ type client struct {
 	lastRequest                      []byte
 	// knownVersions holds the version that the client last read of each key.
 	knownVersions [KeyCount]uint64
+	// onHints may be nil.
+	onHints func(clientcore.Hints)
 }
 
 // newClient returns a host with one session per key.
@@ -103,6 +105,11 @@ func (s *Simulation) flushClient(sender *client) {
 	}
 	if !effects.Deadline.IsZero() {
 		s.scheduleClientTimer(sender, effects.Deadline.Sub(s.GetTime()))
+	}
+	for _, hints := range effects.Hints {
+		if sender.onHints != nil {
+			sender.onHints(hints)
+		}
 	}
 	for _, completed := range effects.Completed {
 		switch owner := completed.Owner.(type) {
