@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
@@ -54,6 +55,31 @@ func BenchmarkLoneRequests(b *testing.B) {
 				measure("cli-get", func() { require.True(b, cluster.RequireCommand(0, "kv", "get", key) == value) })
 			}
 			measureMedian(b, "cli-put/64", func() { cluster.RequireCommand(0, "kv", "put", key, strings.Repeat("x", 64)) })
+		})
+	}
+}
+
+// BenchmarkLonePage compares a page of 500 names with a get. A checkpoint moves the keys from memory to the store.
+func BenchmarkLonePage(b *testing.B) {
+	const nameCount, prefix = 500, "org1/default/payments/production/"
+	for _, isStored := range []bool{false, true} {
+		b.Run(fmt.Sprint("stored=", isStored), func(b *testing.B) {
+			cluster := endtoend.StartCluster(b, endtoend.Options{GatewayCount: 1, HasShortLog: isStored})
+			session := cluster.OpenSession(0)
+			for index := range nameCount + 64 {
+				endtoend.PutValue(b, session, fmt.Sprintf("%s%04d-database-password", prefix, index), make([]byte, 620))
+			}
+			for range 3 {
+				measureMedian(b, "get", func() {
+					_, err := session.Get(b.Context(), prefix+"0000-database-password")
+					require.NoError(b, err)
+				})
+				measureMedian(b, "page", func() {
+					page, err := session.ListPage(b.Context(), prefix, client.ListOptions{Limit: nameCount})
+					require.NoError(b, err)
+					require.Len(b, page.Names, nameCount)
+				})
+			}
 		})
 	}
 }
