@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -20,6 +21,8 @@ type Call struct {
 	Epoch *membership.Epoch
 
 	request []sentRequest
+	// requestID is zero unless StartQuorumCalls has chosen it.
+	requestID uint64
 }
 
 // StartCall dials the member at once if it is not connected. session is nil for a message that needs none.
@@ -38,6 +41,15 @@ func (h *Host) StartCall(now time.Time, session *Session, call *Call) {
 	}
 }
 
+// StartQuorumCalls is StartCall without a session, for one call per voter. A gateway holds the replies until a quorum's have come.
+func (h *Host) StartQuorumCalls(now time.Time, calls []*Call) {
+	requestID := h.newRequestID(0, h.getUsableMembers().GetCount())
+	for _, call := range calls {
+		call.requestID = requestID
+		h.StartCall(now, nil, call)
+	}
+}
+
 // IsTransferring reports that parts of a long message are crossing the connection to member.
 func (h *Host) IsTransferring(now time.Time, member int) bool {
 	h.now = now
@@ -53,7 +65,7 @@ func (h *Host) CancelCall(call *Call) {
 func (h *Host) sendCall(l *link, call *Call) {
 	if !call.isDone {
 		h.openSession(l, call.session)
-		call.request = []sentRequest{h.sendRequest(l, call.Message, h.newRequestID(0, 1), call)}
+		call.request = []sentRequest{h.sendRequest(l, call.Message, cmp.Or(call.requestID, h.newRequestID(0, 1)), call)}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
 const (
@@ -21,9 +22,8 @@ const (
 	// counts behind a missing fragment, so this exposes a gateway that has passed one echo and dropped the reply.
 	minPollDelay = 250 * time.Millisecond
 	// A silent channel of a host with subscriptions asks for an echo once per hintPollInterval, which exposes a gateway
-	// that delays only hints. The time is rounded down to hintPollResolution, so that many hosts share a link's batch.
-	hintPollInterval   = time.Second
-	hintPollResolution = 100 * time.Millisecond
+	// that delays only hints.
+	hintPollInterval = time.Second
 	// maxLostRouteCount gateways must end a channel's route, with no echo in between, before it is replaced.
 	maxLostRouteCount = 2
 )
@@ -158,8 +158,7 @@ func (c *memberChannel) handleLostRoute(p *path, cause error) {
 func (r *Router) scheduleHintPoll() {
 	r.isHintPollDue = r.host.HasSubscriptions() && slices.ContainsFunc(r.channels, func(c *memberChannel) bool {
 		isSilent := c.state == open && c.current != nil && c.awaited.number == 0
-		offset := time.Duration(c.arrivalTime.Nanosecond()) % hintPollResolution // Truncate would drop the monotonic clock.
-		return isSilent && r.isDue(c.arrivalTime.Add(hintPollInterval-offset))
+		return isSilent && r.isDue(c.arrivalTime.Add(quorum.AlignPollDelay(c.arrivalTime, hintPollInterval)))
 	})
 }
 

@@ -67,10 +67,15 @@ func (p *Pool) unlockAndWait(now time.Time, w *waiter, cancel func() error) erro
 			p.mutex.Unlock()
 		}
 	}
+	p.recordWakeup()
+	return nil
+}
+
+// recordWakeup follows each receipt of a completion.
+func (p *Pool) recordWakeup() {
 	if p.wokenCount.Add(-1) == 0 && p.hasDeferredStarts.Load() {
 		p.unlockHost(p.lockHost())
 	}
-	return nil
 }
 
 // countCompletions requires the mutex. It keeps the operations that were the last of their waiters.

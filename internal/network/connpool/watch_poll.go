@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
@@ -24,7 +23,7 @@ func (s *watchSet) runPolls(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		timer.Reset(watchPollInterval)
+		timer.Reset(quorum.AlignPollDelay(time.Now(), watchPollInterval))
 		s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
 		s.scheduleLatestReads(s.checkWatches(ctx))
 	}
@@ -59,25 +58,16 @@ func (s *watchSet) checkWatches(ctx context.Context) (unconfirmed []*Watch) {
 func (s *watchSet) collectStatuses(ctx context.Context, watches []quorum.CheckedWatch) *quorum.WatchCheck {
 	members := s.pool.GetMembers()
 	check, request := quorum.StartWatchCheck(members, watches)
-	var callers sync.WaitGroup
-	defer callers.Wait()
 	ctx, cancel := context.WithTimeout(ctx, watchCheckTimeout)
 	defer cancel()
-	calls := make(chan *clientcore.Call, members.GetVoterCount())
-	for _, member := range members.GetVoters() {
-		callers.Go(func() {
-			call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: &wire.ClientMessage_WatchCheck{WatchCheck: request}}}
-			if err := (&Session{pool: s.pool}).runCall(ctx, call); err != nil {
-				call = &clientcore.Call{Member: member}
-			}
-			calls <- call
-		})
-	}
-	for !check.IsSettled() {
-		if call := <-calls; call.Epoch != nil && call.Epoch.MemberList == members {
+	for call := range s.pool.callVoters(ctx, members, &wire.ClientMessage{Body: &wire.ClientMessage_WatchCheck{WatchCheck: request}}) {
+		if call.Err == nil && call.Epoch != nil && call.Epoch.MemberList == members {
 			check.AddStatus(call.Member, call.Reply.GetWatchStatus())
 		} else {
 			check.AddStatus(call.Member, nil)
+		}
+		if check.IsSettled() {
+			break
 		}
 	}
 	return check

@@ -15,6 +15,15 @@ const (
 	hintsPerRead         = 2
 )
 
+// pollResolution is the period of the wall-clock times at which idle hosts poll.
+const pollResolution = 100 * time.Millisecond
+
+// AlignPollDelay shortens a delay from startTime so that it ends with those of many other hosts. Their packets then share
+// a batch of their gateway's link, and one wake-up of the replica.
+func AlignPollDelay(startTime time.Time, delay time.Duration) time.Duration {
+	return delay - time.Duration(startTime.Add(delay).Nanosecond())%pollResolution
+}
+
 // ClampHintInterval returns the nearest interval from MinHintInterval through MaxHintInterval.
 func ClampHintInterval(interval time.Duration) time.Duration {
 	return min(max(interval, MinHintInterval), MaxHintInterval)
