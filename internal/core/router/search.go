@@ -148,7 +148,7 @@ func (r *Router) advanceSearch() {
 	if r.widenTime.IsZero() {
 		r.widenTime = r.now.Add(fastSearchInterval)
 		if width >= r.getSufficientWidth() {
-			r.widenTime = r.drawTime(slowSearchInterval)
+			r.widenTime = r.drawTime(slowSearchInterval + r.getOverloadBackoff(r.now))
 		}
 	}
 	if width < len(r.order) && r.isDue(r.widenTime) {
