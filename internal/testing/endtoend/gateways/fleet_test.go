@@ -108,7 +108,12 @@ func (s *fleetStep) runOnHosts(hosts []fleetHost) error {
 	result := fleetResult{ErrorCounts: map[string]int{}}
 	for index := range hosts {
 		actions.Go(func() error {
-			err := s.runAction(&hosts[index], index, settings, trust)
+			ctx, cancel := context.WithTimeout(context.Background(), hostTimeout)
+			defer cancel()
+			err := s.runAction(ctx, &hosts[index], index, settings, trust)
+			for s.Action == actionAwaitChange && errors.Is(err, client.ErrNoQuorum) && ctx.Err() == nil {
+				err = s.runAction(ctx, &hosts[index], index, settings, trust)
+			}
 			endTime := time.Now()
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -123,9 +128,7 @@ func (s *fleetStep) runOnHosts(hosts []fleetHost) error {
 	return errors.Join(actions.Wait(), json.NewEncoder(os.Stdout).Encode(&result))
 }
 
-func (s *fleetStep) runAction(host *fleetHost, index int, settings *config.Client, trust *client.Trust) (err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), hostTimeout)
-	defer cancel()
+func (s *fleetStep) runAction(ctx context.Context, host *fleetHost, index int, settings *config.Client, trust *client.Trust) (err error) {
 	switch s.Action {
 	case actionLogIn, actionConnect:
 		if host.client, err = client.New(trust, client.Options{GatewayAddresses: settings.GatewayAddress}); err == nil {
