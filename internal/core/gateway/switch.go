@@ -122,11 +122,13 @@ func (s *Switch) HandleLinkPacket(member int, packet channel.Packet, effects *Ef
 	}
 	s.statistics.ReplyPacketCount++
 	host := current.host
-	if packet.Kind == channel.ClosePacket {
+	switch packet.Kind {
+	case channel.ClosePacket:
 		delete(s.links[member].routes, packet.Address)
 		host.forgetRoute(member)
-	} else if packet.Kind == channel.RecordPacket {
+	case channel.RecordPacket:
 		host.recordAnswer(member, packet.Body)
+	default:
 	}
 	packet.Address = current.hostAddress
 	host.sink.QueuePacket(packet)
