@@ -91,6 +91,23 @@ func (s *Switch) holdPackets(host *Host, now time.Time) {
 	}
 }
 
+// The polls of idle hosts and their echoes are not urgent, so they wait for the next tick, and share its packets.
+type deferredFlush struct {
+	sink       Sink
+	isDeferred *bool
+}
+
+// isEchoRequest takes a packet on a route that exists, where an attachment has no other effect.
+func isEchoRequest(packet channel.Packet) bool {
+	return packet.Kind == channel.RecordPacket && channel.PeekFlags(packet.Body)&(channel.FlagAttach|channel.FlagProbe) == channel.FlagAttach
+}
+
+func (s *Switch) deferFlush(sink Sink, isDeferred *bool) {
+	if !*isDeferred {
+		*isDeferred, s.deferred = true, append(s.deferred, deferredFlush{sink: sink, isDeferred: isDeferred})
+	}
+}
+
 // HandleTick releases the updates that follow a quorum, and the packets that have waited for maxHoldTime.
 func (s *Switch) HandleTick(effects *Effects) {
 	s.mutex.Lock()
@@ -102,10 +119,22 @@ func (s *Switch) HandleTick(effects *Effects) {
 	}
 	clear(s.updatedHosts)
 	s.updatedHosts = s.updatedHosts[:0]
+	for _, due := range s.deferred {
+		*due.isDeferred = false
+		effects.addSink(due.sink)
+	}
+	s.deferred = nil
 	for ; len(s.holds) > 0 && !effects.Now.Before(s.holds[0].deadline); s.holds = s.holds[1:] {
 		if oldest := s.holds[0]; oldest.host.holdDeadline.Equal(oldest.deadline) {
 			oldest.host.release(effects)
 		}
 		s.holds[0] = hold{}
 	}
+}
+
+// NeedsTick reports that packets may wait for HandleTick.
+func (s *Switch) NeedsTick() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.holds)+len(s.updatedHosts)+len(s.deferred) > 0
 }

@@ -42,6 +42,10 @@ type Host struct {
 	isAuthenticated                   bool
 	strangerBytes, strangerRouteCount int
 
+	// polled were last sent a request for an echo, and have not replied.
+	polled          quorum.MemberSet
+	isFlushDeferred bool
+
 	groups [groupCount]replyGroup
 	// holdDeadline is zero unless packets wait in the sink.
 	holdDeadline time.Time
@@ -108,6 +112,12 @@ func (h *Host) HandlePacket(packet channel.Packet, effects *Effects) error {
 	s.statistics.RequestPacketCount++
 	packet.Address = h.routes[member].linkAddress
 	target.sink.QueuePacket(packet)
+	if isKnown && isEchoRequest(packet) {
+		h.polled.Add(member)
+		s.deferFlush(target.sink, &target.isFlushDeferred)
+		return nil
+	}
+	h.polled.Remove(member)
 	effects.addSink(target.sink)
 	return nil
 }

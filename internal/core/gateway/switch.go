@@ -54,9 +54,10 @@ type route struct {
 }
 
 type link struct {
-	sink        Sink
-	routes      map[uint64]*route
-	lastAddress uint64
+	sink            Sink
+	routes          map[uint64]*route
+	lastAddress     uint64
+	isFlushDeferred bool
 }
 
 // Switch is the state of one gateway.
@@ -69,10 +70,12 @@ type Switch struct {
 	hosts      map[uint64]*Host
 	lastHostID uint64
 	// holds is in the order of the deadlines.
-	holds []hold
-	// updatedHosts are released at the next tick.
-	updatedHosts []*Host
-	statistics   Statistics
+	if host.polled.Has(member) && packet.Group == 0 {
+		s.deferFlush(host.sink, &host.isFlushDeferred)
+	} else {
+		s.scheduleRelease(host, packet.Group, member, effects)
+	}
+	host.polled.Remove(member)
 }
 
 // NewSwitch returns a Switch without links, for the company of ownMember. getFaultCount returns f of the current member list.
@@ -132,5 +135,10 @@ func (s *Switch) HandleLinkPacket(member int, packet channel.Packet, effects *Ef
 	}
 	packet.Address = current.hostAddress
 	host.sink.QueuePacket(packet)
-	s.scheduleRelease(host, packet.Group, member, effects)
+	if host.polled.Has(member) && packet.Group == 0 {
+		s.deferFlush(host.sink, &host.isFlushDeferred)
+	} else {
+		s.scheduleRelease(host, packet.Group, member, effects)
+	}
+	host.polled.Remove(member)
 }

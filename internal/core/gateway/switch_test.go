@@ -128,3 +128,22 @@ func TestHostIsAnsweredOnceAllButFChannelsHaveARecord(t *testing.T) {
 		require.Equal(t, expectedCount, callCount)
 	}
 }
+
+func TestPollsAndTheirEchoesWaitForTheNextTick(t *testing.T) {
+	f := newFixture(t)
+	runTick := func() {
+		f.HandleTick(&f.effects)
+		f.effects.Flush()
+	}
+	poll := channel.Packet{Kind: channel.RecordPacket, Address: channel.BuildHostAddress(1, 0), Body: []byte{byte(channel.FlagAttach)}}
+	require.NoError(t, f.host.HandlePacket(poll, &f.effects))
+	f.effects.Flush()
+	require.Len(t, f.links[0].flushed, 1)
+	runTick()
+	require.Len(t, f.links[0].flushed, 2)
+	f.sendReply(0, 0, 0)
+	require.Empty(t, f.hostSink.flushed)
+	runTick()
+	f.sendReply(0, 0, 0)
+	require.Len(t, f.hostSink.flushed, 2, "the next record, such as a hint, does not wait")
+}

@@ -208,7 +208,7 @@ func (c *Channel) handleRecord(newRoute *Route, encoded []byte, effects *fronten
 		}
 		if c.sendFragments() {
 			effects.ScheduleFlush(c.route.Link.sink)
-		} else if hasMoved {
+		} else if hasMoved || (newRoute == nil && arrival.Flags&channel.FlagAttach != 0 && c.stream.OwesEcho()) {
 			c.sendEmptyRecord(effects)
 		}
 	}

@@ -34,10 +34,8 @@ type gatewayProcess struct {
 	links   []*gatewayLink // By member.
 	sockets []*socket
 
-	isPaused bool
-	// tickEndTime is when the last held reply will have been released.
-	tickEndTime time.Duration
-	isTicking   bool
+	isPaused  bool
+	isTicking bool
 }
 
 type gatewayLink struct {
@@ -166,10 +164,8 @@ func (g *gatewayProcess) openLink(target *process) {
 	link.shaper = g.uplink
 	link.receivePackets(func(packet channel.Packet) error {
 		effects.Now = s.GetTime()
-		if g.core.HandleLinkPacket(target.member, packet, effects); packet.Group != 0 {
-			g.tickEndTime = s.now + 10*gateway.TickInterval
-			g.scheduleTick()
-		}
+		g.core.HandleLinkPacket(target.member, packet, effects)
+		g.scheduleTick()
 		return nil
 	}, effects.Flush)
 	link.handleClose = func() {
@@ -184,7 +180,7 @@ func (g *gatewayProcess) openLink(target *process) {
 }
 
 func (g *gatewayProcess) scheduleTick() {
-	if s := g.simulation; !g.isTicking && s.now < g.tickEndTime {
+	if s := g.simulation; !g.isTicking && g.core.NeedsTick() {
 		g.isTicking = true
 		s.scheduleAfter(gateway.TickInterval, func() {
 			if g.isTicking = false; g.findProcess() == g {
@@ -236,4 +232,5 @@ func (c *hostConnection) forwardPacket(packet channel.Packet, to direction) {
 	} else if !c.isClosed && c.core.HandlePacket(packet, &c.effects) != nil {
 		c.Close()
 	}
+	c.gateway.scheduleTick()
 }

@@ -10,22 +10,32 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var skipsChanges = flag.Bool("idle-only", false, "end BenchmarkFleetWatches before its changes")
+
 var watchesPerHost = flag.Int("watches", 100, "number of watches of each host in BenchmarkFleetWatches")
 
 // BenchmarkFleetWatches measures what idle watches cost, and the time from the receipt of a change until each host
 // has its value. The times are the medians over the changes.
 func BenchmarkFleetWatches(b *testing.B) {
-	const idleDuration = 15 * time.Second
 	f := startFleet(b)
 	f.prepareHosts(actionLogIn, 0)
+	f.measureIdleCores("unwatched-cores")
 	f.prepareHosts(actionWatch, *watchesPerHost)
-	time.Sleep(5 * time.Second) // The first check of a host authorizes its watches.
-	initialSeconds := f.sampleCPUSeconds()
-	time.Sleep(idleDuration)
-	f.reportCPUTime(initialSeconds, 1/idleDuration.Seconds(), "idle-cores")
+	f.measureIdleCores("watched-cores")
+	if *skipsChanges {
+		return
+	}
 	f.measureChanges("Watch")
 	f.prepareHosts(actionWatchSecret, 0)
 	f.measureChanges("WatchSecret")
+}
+
+func (f *fleet) measureIdleCores(unit string) {
+	const duration = 10 * time.Second
+	time.Sleep(5 * time.Second) // The first check of a host authorizes its watches.
+	initialSeconds := f.sampleCPUSeconds()
+	time.Sleep(duration)
+	f.reportCPUTime(initialSeconds, 1/duration.Seconds(), unit)
 }
 
 // measureChanges leaves fleetKey with its initial value.
