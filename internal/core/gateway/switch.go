@@ -70,12 +70,11 @@ type Switch struct {
 	hosts      map[uint64]*Host
 	lastHostID uint64
 	// holds is in the order of the deadlines.
-	if host.polled.Has(member) && packet.Group == 0 {
-		s.deferFlush(host.sink, &host.isFlushDeferred)
-	} else {
-		s.scheduleRelease(host, packet.Group, member, effects)
-	}
-	host.polled.Remove(member)
+	holds []hold
+	// updatedHosts are released at the next tick.
+	updatedHosts []*Host
+	deferred     []deferredFlush
+	statistics   Statistics
 }
 
 // NewSwitch returns a Switch without links, for the company of ownMember. getFaultCount returns f of the current member list.

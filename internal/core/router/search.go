@@ -148,7 +148,7 @@ func (r *Router) advanceSearch() {
 	if r.widenTime.IsZero() {
 		r.widenTime = r.now.Add(fastSearchInterval)
 		if width >= r.getSufficientWidth() {
-			r.widenTime = r.drawTime(slowSearchInterval + r.getOverloadBackoff(r.now))
+			r.widenTime = r.drawTime(slowSearchInterval)
 		}
 	}
 	if width < len(r.order) && r.isDue(r.widenTime) {
@@ -169,7 +169,8 @@ func (r *Router) listHomeGateways() []*gateway {
 
 func (r *Router) closeUnusedGateways() {
 	for _, g := range r.gateways {
-		if g.dial != nil && g.sink == nil && g.dial.IsNewHost && r.hasSession() { // A new dial would skip the gateway's queue.
+		mayBeQueued := g.dial != nil && g.sink == nil && g.dial.IsNewHost
+		if mayBeQueued && r.hasSession() && r.isDue(g.dialTime.Add(parallelDialDelay)) { // A new dial would skip the gateway's queue.
 			r.closeGateway(g, errUnused)
 			r.scheduleDeadline(r.now)
 		}

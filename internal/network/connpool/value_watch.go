@@ -65,6 +65,14 @@ func (w *Watch) takeDueSequence() (sequence uint64, delay time.Duration, err err
 	return sequence, 0, nil
 }
 
+func (w *Watch) markDue() {
+	set := &w.session.pool.watches
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	w.readCursor = Cursor{}
+	signalWakeup(w.wakeup)
+}
+
 // MarkRead records that the owner of a value watch has the key's value as of sequence or later.
 func (w *Watch) MarkRead(sequence uint64) {
 	set := &w.session.pool.watches

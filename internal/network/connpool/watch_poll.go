@@ -90,6 +90,10 @@ func (s *watchSet) scheduleLatestReads(watches []*Watch) {
 			s.reportOutage(err)
 			return
 		}
+		if candidate.valuePacer != nil && errors.Is(err, CodeError{wire.Code_CODE_NAMESPACE_NOT_FOUND}) { // The namespace may be created later.
+			candidate.markDue()
+			continue
+		}
 		if err != nil {
 			s.endWatch(candidate, err)
 			continue

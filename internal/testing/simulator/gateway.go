@@ -232,5 +232,7 @@ func (c *hostConnection) forwardPacket(packet channel.Packet, to direction) {
 	} else if !c.isClosed && c.core.HandlePacket(packet, &c.effects) != nil {
 		c.Close()
 	}
-	c.gateway.scheduleTick()
+	if to == toReplica { // The switch holds its mutex while it sends to a host.
+		c.gateway.scheduleTick()
+	}
 }

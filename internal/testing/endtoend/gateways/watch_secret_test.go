@@ -52,3 +52,23 @@ func TestSecretWatcherFollowsTheCurrentValue(t *testing.T) {
 	requireError(endtoend.NewContext(t), client.ErrDenied)
 	requireError(endtoend.NewContext(t), client.ErrDenied)
 }
+
+func TestSecretWatcherWaitsForItsNamespace(t *testing.T) {
+	t.Parallel()
+	const key = "org1/later/watched"
+	cluster := endtoend.StartCluster(t, endtoend.Options{})
+	session := cluster.OpenSession(0)
+	watcher, err := session.WatchSecret(t.Context(), key)
+	require.NoError(t, err)
+	_, err = watcher.Next(endtoend.NewContext(t))
+	require.ErrorIs(t, err, client.ErrNotFound)
+	checkContext, cancel := context.WithTimeout(t.Context(), 5500*time.Millisecond) // It covers a periodic check.
+	defer cancel()
+	_, err = watcher.Next(checkContext)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	cluster.RequireCommand(0, "namespace", "create", "org1/later")
+	endtoend.PutValue(t, session, key, []byte("value"))
+	secret, err := watcher.Next(endtoend.NewContext(t))
+	require.NoError(t, err)
+	require.Equal(t, "value", string(secret.Value))
+}
