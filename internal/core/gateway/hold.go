@@ -97,11 +97,6 @@ type deferredFlush struct {
 	isDeferred *bool
 }
 
-// isEchoRequest takes a packet on a route that exists, where an attachment has no other effect.
-func isEchoRequest(packet channel.Packet) bool {
-	return packet.Kind == channel.RecordPacket && channel.PeekFlags(packet.Body)&(channel.FlagAttach|channel.FlagProbe) == channel.FlagAttach
-}
-
 func (s *Switch) deferFlush(sink Sink, isDeferred *bool) {
 	if !*isDeferred {
 		*isDeferred, s.deferred = true, append(s.deferred, deferredFlush{sink: sink, isDeferred: isDeferred})

@@ -112,7 +112,7 @@ func (h *Host) HandlePacket(packet channel.Packet, effects *Effects) error {
 	s.statistics.RequestPacketCount++
 	packet.Address = h.routes[member].linkAddress
 	target.sink.QueuePacket(packet)
-	if isKnown && isEchoRequest(packet) {
+	if packet.Group == channel.DeferrableGroup {
 		h.polled.Add(member)
 		s.deferFlush(target.sink, &target.isFlushDeferred)
 		return nil

@@ -135,7 +135,7 @@ func TestPollsAndTheirEchoesWaitForTheNextTick(t *testing.T) {
 		f.HandleTick(&f.effects)
 		f.effects.Flush()
 	}
-	poll := channel.Packet{Kind: channel.RecordPacket, Address: channel.BuildHostAddress(1, 0), Body: []byte{byte(channel.FlagAttach)}}
+	poll := channel.Packet{Kind: channel.RecordPacket, Address: channel.BuildHostAddress(1, 0), Group: channel.DeferrableGroup}
 	require.NoError(t, f.host.HandlePacket(poll, &f.effects))
 	f.effects.Flush()
 	require.Len(t, f.links[0].flushed, 1)

@@ -176,7 +176,8 @@ func (c *memberChannel) advanceRoute() {
 		c.requestEcho()
 	}
 	if c.awaited.number == 0 && r.isHintPollDue && r.now.Sub(c.arrivalTime) > hintPollInterval/2 {
-		c.requestEcho()
+		c.stream.SendIdlePoll(c.current.gateway.getSink(), c.current.address)
+		c.awaitEcho()
 	}
 	c.probeCurrentGateway()
 	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getRoundTrip()+lateMargin+c.getTransferDelay()))

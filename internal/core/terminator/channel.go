@@ -122,6 +122,14 @@ func (c *Channel) sendEmptyRecord(effects *frontend.Effects) {
 	}
 }
 
+func (c *Channel) sendOwedEcho(effects *frontend.Effects) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.stream.OwesEcho() {
+		c.sendEmptyRecord(effects)
+	}
+}
+
 // Flush flushes the link of the current route.
 func (c *Channel) Flush() {
 	c.mutex.Lock()
@@ -208,7 +216,7 @@ func (c *Channel) handleRecord(newRoute *Route, encoded []byte, effects *fronten
 		}
 		if c.sendFragments() {
 			effects.ScheduleFlush(c.route.Link.sink)
-		} else if hasMoved || (newRoute == nil && arrival.Flags&channel.FlagAttach != 0 && c.stream.OwesEcho()) {
+		} else if hasMoved {
 			c.sendEmptyRecord(effects)
 		}
 	}

@@ -135,6 +135,9 @@ func (l *Link) handleRecord(packet channel.Packet, effects *frontend.Effects) {
 	l.mutex.Unlock()
 	if attached != nil {
 		attached.handleRecord(nil, packet.Body, effects)
+		if packet.Group == channel.DeferrableGroup { // An idle host's poll has waited in its gateway, and no reply follows.
+			attached.sendOwedEcho(effects)
+		}
 	} else if id, isAttachment := channel.PeekChannelID(packet.Body); isAttachment && route == nil {
 		if attached = l.terminator.findChannel(id); attached == nil || !attached.handleRecord(&Route{Link: l, address: packet.Address, channel: attached}, packet.Body, effects) {
 			l.refuseRoute(packet.Address, effects)

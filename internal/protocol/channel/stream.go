@@ -151,6 +151,11 @@ func (s *Stream) SendEmptyRecord(sink Sink, address uint64, flags Flags) {
 	s.sendRecord(sink, address, fragment{flags: flags})
 }
 
+// SendIdlePoll queues a request for an echo that a gateway may defer to its next tick.
+func (s *Stream) SendIdlePoll(sink Sink, address uint64) {
+	s.sendRecord(sink, address, fragment{flags: FlagAttach, group: DeferrableGroup})
+}
+
 var recordBuffers = sync.Pool{New: func() any { return new([MaxRoutedBodyBytes]byte) }}
 
 // SendProbe queues a record with FlagProbe. echo is zero at the host, and the number of the host's probe in the reply.

@@ -34,8 +34,10 @@ type gatewayProcess struct {
 	links   []*gatewayLink // By member.
 	sockets []*socket
 
-	isPaused  bool
-	isTicking bool
+	isPaused bool
+	// tickEndTime is when the last held reply will have been released.
+	tickEndTime time.Duration
+	isTicking   bool
 }
 
 type gatewayLink struct {
@@ -164,7 +166,9 @@ func (g *gatewayProcess) openLink(target *process) {
 	link.shaper = g.uplink
 	link.receivePackets(func(packet channel.Packet) error {
 		effects.Now = s.GetTime()
-		g.core.HandleLinkPacket(target.member, packet, effects)
+		if g.core.HandleLinkPacket(target.member, packet, effects); packet.Group != 0 {
+			g.tickEndTime = s.now + 10*gateway.TickInterval
+		}
 		g.scheduleTick()
 		return nil
 	}, effects.Flush)
@@ -180,7 +184,7 @@ func (g *gatewayProcess) openLink(target *process) {
 }
 
 func (g *gatewayProcess) scheduleTick() {
-	if s := g.simulation; !g.isTicking && g.core.NeedsTick() {
+	if s := g.simulation; !g.isTicking && (s.now < g.tickEndTime || g.core.NeedsTick()) {
 		g.isTicking = true
 		s.scheduleAfter(gateway.TickInterval, func() {
 			if g.isTicking = false; g.findProcess() == g {
@@ -231,8 +235,7 @@ func (c *hostConnection) forwardPacket(packet channel.Packet, to direction) {
 		c.packetSocket.QueuePacket(packet)
 	} else if !c.isClosed && c.core.HandlePacket(packet, &c.effects) != nil {
 		c.Close()
-	}
-	if to == toReplica { // The switch holds its mutex while it sends to a host.
+	} else {
 		c.gateway.scheduleTick()
 	}
 }
