@@ -38,8 +38,8 @@ A check now also travels in one packet instead of seven; that was not measured b
 ## A collapse that the benchmark found
 
 With 2,500 hosts on those cores, one change made 1,482 hosts fail for 2 minutes. Late echoes made each host dial and probe nine gateways, the ping timeout then closed its channels, and
-each handshake was hedged through all nine. A replica counted 33,656 failed handshakes. While more than f channels fail, a host now keeps them, and its intervals grow with the duration.
-In the simulator, 36 s of delays of 6 s cost a host 329 probes and no handshake, against 1,011 and 6.
+each handshake was hedged through all nine. A replica counted 33,656 failed handshakes.
 
-That is not the whole fix. The first 3 s of a search are unchanged, because Byzantine gateways must be left within 2 s. A run of 10,000 watching hosts on 6 cores did not finish its setup in 5 minutes; by the table, their polls alone need 3 cores.
-10,000 simultaneous data key fetches still collapse there: 3,415 failed. A backoff of the search itself saved no dial, and delayed recovery (seed 4038905), so it was dropped.
+**Tried, and removed again.** While more than f channels failed, a host kept them, and its intervals grew by up to 8 s. In the simulator, 36 s of delays of 6 s then cost a host 329 probes and no handshake, against 1,011 and 6.
+But 10,000 simultaneous data key fetches still collapsed (3,415 failed), and three fixed seeds missed their time for recovery. The collapse is a known issue.
+The runs of this entry, and the bursts in `docs/performance.md`, had that backoff. 10,000 watching hosts did not finish their setup on 6 cores in 5 minutes; by the table, their polls alone need 3 cores.

@@ -74,7 +74,7 @@ func (c *memberChannel) getHedgeTime() (hedgeTime time.Time, isRunning bool) {
 			progressTime = getLaterTime(progressTime, getLaterTime(running.startTime, running.sendTime.Add(running.roundTrip)))
 		}
 	}
-	return progressTime.Add(hedgeDelay + c.router.getOverloadBackoff(progressTime)), isRunning
+	return progressTime.Add(hedgeDelay), isRunning
 }
 
 // SendHandshake sends bytes of a handshake, unless that was aborted.

@@ -52,7 +52,7 @@ func (c *memberChannel) sendProbe(p *path) {
 	r.statistics.ProbeCount++
 	c.stream.SendProbe(p.gateway.getSink(), p.address, 0)
 	p.probeNumber, p.probeTime = c.stream.GetLastSentNumber(), r.now
-	p.probeInterval = min(max(2*p.probeInterval, minProbeInterval), maxProbeInterval) + r.getOverloadBackoff(r.now)
+	p.probeInterval = min(max(2*p.probeInterval, minProbeInterval), maxProbeInterval)
 }
 
 // compareGateways probes the candidates of a failing or slow channel, and moves it if a probe overtakes the awaited echo.

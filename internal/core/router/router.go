@@ -67,7 +67,6 @@ type Router struct {
 	gateways []*gateway
 	channels []*memberChannel
 	search
-	overload overload
 	// firstOpenTime is when a member's first channel last opened, and sampleTime when sampleHomeGateways is due.
 	firstOpenTime, sampleTime time.Time
 }
@@ -92,7 +91,6 @@ func (r *Router) TakeEffects(now time.Time, effects *Effects) {
 			r.host.HandleDisconnected(now, current.member, current.err)
 		}
 	}
-	r.trackOverload()
 	r.host.TakeEffects(now, &effects.Effects)
 	if len(effects.Dials) > 0 {
 		r.orderGateways()
