@@ -53,6 +53,8 @@ type Conn struct {
 	endAdmission func(isCompleted bool)
 	// HandshakeContext ends when the connection is evicted or closed.
 	HandshakeContext context.Context
+	// isLink is guarded by the acceptor's mutex.
+	isLink bool
 }
 
 // Run calls serve on a new goroutine for each connection. When ctx ends it closes the listener and
@@ -164,5 +166,6 @@ func (c *Conn) EndAuthentication() {
 	defer c.acceptor.mutex.Unlock()
 	if c.owner != nil {
 		c.moveTo(&c.acceptor.authenticated)
+		c.acceptor.limitAuthenticated(c)
 	}
 }

@@ -77,7 +77,7 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.C
 	defer conn.Close()
 	s.monitor.handshakeCount.Add(1)
 	if conn.GetProtocol() == transport.LinkProtocol {
-		s.links.serveLink(conn, accepted.EndAuthentication)
+		s.links.serveLink(conn, accepted.EndLinkAuthentication)
 		return
 	}
 	s.monitor.clientConnectionCount.Add(1)
