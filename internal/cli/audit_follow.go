@@ -57,7 +57,7 @@ func (f *auditFollower) followChanges(ctx context.Context, options client.AuditO
 		if saveErr := f.saveCursor(); saveErr != nil || ctx.Err() != nil {
 			return saveErr
 		}
-		isTemporary := errors.Is(err, client.ErrNoQuorum) || errors.Is(err, errAuditGap)
+		isTemporary := isTemporaryAuditError(err)
 		if err != nil && !isTemporary {
 			return err
 		}
@@ -145,4 +145,10 @@ func (f *auditFollower) saveCursor() error {
 	}
 	f.savedCursor = f.cursor
 	return config.WriteFile(f.cursorPath, append(content, '\n'), config.PublicFileMode)
+}
+
+// isTemporaryAuditError reports an error after which the follower tries again.
+func isTemporaryAuditError(err error) bool {
+	isRefused := errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrRateLimited)
+	return isRefused || errors.Is(err, client.ErrNoQuorum) || errors.Is(err, errAuditGap)
 }

@@ -20,3 +20,9 @@ func TestAuditFollowerSkipsEntriesOnlyAfterTimeout(t *testing.T) {
 	require.NoError(t, follower.printGap(gap))
 	require.JSONEq(t, `{"company":"org1","action":"gap","first_index":3,"last_index":5}`, output.String())
 }
+
+func TestAuditFollowerRetriesRefusalsForLoad(t *testing.T) {
+	require.True(t, isTemporaryAuditError(client.ErrRateLimited))
+	require.True(t, isTemporaryAuditError(client.ErrOverloaded))
+	require.False(t, isTemporaryAuditError(client.ErrDenied))
+}

@@ -133,6 +133,16 @@ func (r *Router) endUnreachableRoutes(g *gateway, cause error) {
 	}
 }
 
+// allowNewAttempts takes the members to which g has regained its link. Their channels may otherwise wait for dials of
+// silent gateways. A Byzantine gateway gains one attempt per minConnectionLifetime.
+func (r *Router) allowNewAttempts(g *gateway, regained quorum.MemberSet) {
+	for _, c := range r.channels {
+		if p := c.findPath(g); p != nil && regained.Has(c.member) && r.now.Sub(p.regainTime) >= minConnectionLifetime {
+			p.isTried, p.regainTime = false, r.now
+		}
+	}
+}
+
 // HandlePacket does not retain the body. It returns an error if the driver must close the connection.
 func (r *Router) HandlePacket(now time.Time, dial *Dial, packet channel.Packet) error {
 	r.now = now
@@ -140,7 +150,9 @@ func (r *Router) HandlePacket(now time.Time, dial *Dial, packet channel.Packet) 
 	case g.dial != dial:
 		return errUnused
 	case packet.Kind == channel.ReachablePacket && len(packet.Body) == 8:
-		g.reachable = quorum.MemberSet(binary.BigEndian.Uint64(packet.Body))
+		reachable := quorum.MemberSet(binary.BigEndian.Uint64(packet.Body))
+		r.allowNewAttempts(g, reachable&^g.reachable)
+		g.reachable = reachable
 		r.sampleTime = now
 		r.endUnreachableRoutes(g, errUnreachable)
 	case packet.Kind > channel.ClosePacket:

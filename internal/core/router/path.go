@@ -24,6 +24,8 @@ type path struct {
 	handshake *Handshake
 	// isTried reports a handshake since the Host's dial, or an attachment since the last echo.
 	isTried bool
+	// regainTime is when the return of the gateway's link last cleared isTried.
+	regainTime time.Time
 
 	penalty        time.Duration
 	penaltyEndTime time.Time

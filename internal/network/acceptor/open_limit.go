@@ -1,8 +1,9 @@
 package acceptor
 
 import (
-	"net"
 	"net/netip"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
 const (
@@ -20,24 +21,17 @@ func (c *Conn) EndLinkAuthentication() {
 	c.EndAuthentication()
 }
 
-func (c *Conn) getSourceAddress() netip.Addr {
-	if remote, isTCP := c.TCP.RemoteAddr().(*net.TCPAddr); isTCP {
-		return remote.AddrPort().Addr()
-	}
-	return netip.Addr{}
-}
-
 // limitAuthenticated needs a.mutex, and follows the authentication of added. Beyond the limit it closes the oldest hosts'
 // connections from the address that has most. A gateway does not know identities, and a leaked client that is idle does not dial again.
 func (a *Acceptor) limitAuthenticated(added *Conn) {
 	if a.MaxOpen == 0 || a.authenticated.Len() <= a.MaxOpen-a.MaxOpen/unauthenticatedShareCount {
 		return
 	}
-	bySource := map[netip.Addr][]*Conn{}
+	bySource := map[netip.Prefix][]*Conn{}
 	var largest []*Conn
 	for element := a.authenticated.Front(); element != nil; element = element.Next() {
 		if host := element.Value.(*Conn); !host.isLink {
-			source := host.getSourceAddress()
+			source := transport.GetSource(host.TCP.RemoteAddr())
 			bySource[source] = append(bySource[source], host)
 			if len(bySource[source]) > len(largest) {
 				largest = bySource[source]
