@@ -177,7 +177,7 @@ lint: $(TOOL_DIRECTORY)/golangci-lint lint-limits
 
 # Limits the length and complexity of the lines that differ from LINT_BASE_COMMIT. If the clone lacks that commit, the base
 # is the oldest commit of a shallow clone, and otherwise HEAD.
-LINT_BASE_COMMIT ?=
+LINT_BASE_COMMIT ?= 6bb03959c7761a9229c53fb18f00a5d7c86a619d
 .PHONY: lint-limits
 lint-limits: $(TOOL_DIRECTORY)/golangci-lint
 	@set -e; base_commit='$(LINT_BASE_COMMIT)'; \
