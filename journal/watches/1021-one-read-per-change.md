@@ -42,4 +42,4 @@ each handshake was hedged through all nine. A replica counted 33,656 failed hand
 
 **Tried, and removed again.** While more than f channels failed, a host kept them, and its intervals grew by up to 8 s. In the simulator, 36 s of delays of 6 s then cost a host 329 probes and no handshake, against 1,011 and 6.
 But 10,000 simultaneous data key fetches still collapsed (3,415 failed), and three fixed seeds missed their time for recovery. The collapse is a known issue.
-The runs of this entry, and the bursts in `docs/performance.md`, had that backoff. 10,000 watching hosts did not finish their setup on 6 cores in 5 minutes; by the table, their polls alone need 3 cores.
+The runs of this entry, and the bursts in `docs/performance.md` except the two second runs, had that backoff. 10,000 watching hosts did not finish their setup on 6 cores in 5 minutes; by the table, their polls alone need 3 cores.
