@@ -71,9 +71,10 @@ func (f *fixture) requireLoopIsServedAfterFlood(callerCount int, start func(*cli
 	for caller := range callerCount {
 		f.scheduleEvent(2500*time.Millisecond, func() { startNextCall(caller) })
 	}
-	f.startRepeatedly(6000, 500*time.Microsecond, func() *request { return start(f.session) })
+	flood := f.startRepeatedly(6000, 500*time.Microsecond, func() *request { return start(f.session) })
 	floodEndTime := f.now
 	f.runFor(16 * time.Second)
+	require.Greater(f.t, findMaxLatency(flood), 3*frameDelay, "expected an overload")
 	require.Less(f.t, lastRefusalTime.Sub(floodEndTime), 10*time.Second)
 	require.True(f.t, slices.MinFunc(successTimes, time.Time.Compare).After(floodEndTime), "a caller has starved")
 }
