@@ -12,7 +12,7 @@ var authenticationMutations = []mutation{
 	{
 		name:      "request_cached_before_authentication",
 		edits:     []edit{{"internal/core/node/clients.go", "request := parsed.Request", "request := parsed.Request\nn.authenticatedRequests.AddRequest(request)"}},
-		detectors: []detector{{simulatorPackage, openSessionTest, "no client signed.*W6 violated"}},
+		detectors: []detector{{simulatorPackage, openSessionTest, committedForgeryOutput}},
 	},
 	{
 		name:  "invalid_signature_prepared",
@@ -41,3 +41,7 @@ var authenticationMutations = []mutation{
 		detectors: []detector{{"internal/cli/backup", "TestReleasedBackupAndReceiptVerify", "the signatures cover another request"}},
 	},
 }
+
+// committedForgeryOutput matches both reports of a committed forged block. The subtests of openSessionTest run in map
+// order, and the first one determines whether the invariant checker or the digest assertion fails.
+const committedForgeryOutput = "(no client signed|Should not be: wire.Digest).*W6 violated"
