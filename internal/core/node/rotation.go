@@ -119,6 +119,10 @@ func (n *Node) hasBegun(key *SigningKey, timeNs int64) bool {
 // needsNewKeys also returns the active key if it needs a replacement only because clients refuse it as not yet valid.
 func (n *Node) needsNewKeys() (isNeeded bool, futureKey *SigningKey) {
 	epoch := n.getEpoch()
+	// Epoch 0 of a restored cluster lists no key, so epoch 1 contradicts the claim of a key requested in it (W3).
+	if n.genesis.Restore != nil && epoch.Number == 0 {
+		return false, nil
+	}
 	own := epoch.GetMemberKeys(n.self)
 	isCurrent := n.isUpToDate() && epoch.Number == n.execution.head.Epoch.Number
 	if !isCurrent || own.IsSuspended || epoch.IsRemoved(n.self) || n.recovery.isEndUnsynced && !n.recovery.isRecovering {
