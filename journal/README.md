@@ -166,6 +166,7 @@ The simulator, the harness, checkers and fault runs.
 - [0006](testing/0006-history-checker.md): Checking millions of operations for linearizability
 - [0060](testing/0060-independent-check.md): A second checker that shares no code
 - [0880](testing/0880-four-site-harness.md): The four-site harness
+- [1280](testing/1280-restores-in-the-simulator.md): Restores in the simulator
 
 ## [Reviews and structure](reviews/README.md)
 

@@ -101,5 +101,7 @@ func printSimulationStatistics(output io.Writer, s simulator.Statistics) {
 		s.SeedCount, s.ViewChangeCount, s.BarrierCount, s.MemberListChangeCount, s.SnapshotCount, s.RecoveryCount)
 	fmt.Fprintf(output, "events=%d blocks=%d writes=%d reads=%d repeated_requests=%d faults=%d crashes=%d lies=%d rejected_messages=%d rejected_replies=%d\n",
 		s.EventCount, s.BlockCount, s.WriteCount, s.ReadCount, s.RepeatedRequestCount, s.FaultCount, s.CrashCount, s.LieCount, s.RejectedMessageCount, s.RejectedReplyCount)
+	fmt.Fprintf(output, "restores=%d lost_withdrawals=%d granted_reads=%d denied_reads=%d\n",
+		s.RestoreCount, s.LostWithdrawalCount, s.GrantedReadCount, s.DeniedReadCount)
 	fmt.Fprintf(output, "simulated_time=%s max_convergence_time=%s slowest_seed=%d\n", s.SimulatedTime.Round(time.Millisecond), s.MaxConvergenceTime.Round(time.Millisecond), s.SlowestSeed)
 }

@@ -158,7 +158,8 @@ type Write struct {
 	startSequence  uint64
 	recordedResult []byte // From the ledger.
 	onDone         func()
-	isUnmodeled    bool // Its sender checks the outcome, because the model lacks its keys.
+	// onRecorded, if set, checks the first outcome in the ledger instead of the key-value model.
+	onRecorded func(*wire.Result)
 }
 
 // IsAbandoned implements clientcore.Owner.
@@ -258,7 +259,7 @@ type Read struct {
 	startSequence uint64
 	startTime     time.Time
 	onDone        func()
-	isUnmodeled   bool // As in Write.
+	isUnmodeled   bool // Its sender checks the result, because the key-value model lacks its keys.
 }
 
 // IsAbandoned implements clientcore.Owner.

@@ -24,7 +24,11 @@ const (
 	RuleLinearizability Rule = "linearizability"
 	// RuleExactlyOnce is a write that was applied twice, or saved and then lost.
 	RuleExactlyOnce Rule = "exactly_once"
-	// RuleUnauthorized is a value that a Byzantine host has read or written.
+	// RuleReusedVersion is a put whose version is not above all earlier ones of its key.
+	RuleReusedVersion Rule = "reused_version"
+	// RuleRestoredAccess is a revoked identity or a removed grant that gives access after a restore.
+	RuleRestoredAccess Rule = "restored_access"
+	// RuleUnauthorized is a value that a host without access has read or written, or can decrypt.
 	RuleUnauthorized Rule = "unauthorized"
 	// RuleFalseAccusation is a host that counts an outvoted or forged reply of a correct member.
 	RuleFalseAccusation Rule = "false_accusation"

@@ -33,15 +33,18 @@ type ledger struct {
 	decisions map[uint64]wire.Digest
 	// commitBallots holds the ballot of every commit certificate.
 	commitBallots map[votePosition]*wire.Ballot
-	entries       []ledgerEntry // By sequence number minus one.
-	epochs        []*membership.Epoch
+	// baseSequence and baseStateDigest describe the first checkpoint of a restored cluster. Otherwise they are zero.
+	baseSequence    uint64
+	baseStateDigest []byte
+	entries         []ledgerEntry // From baseSequence plus one.
+	epochs          []*membership.Epoch
 	// decodedBlocks avoids hashing a block once per replica.
 	decodedBlocks map[string]*operation.Block
 }
 
-func newLedger(genesis *membership.Genesis, verifier *signature.Verifier) (*ledger, error) {
-	machine, err := state.Open(mvcc.NewMemoryStore(), genesis)
-	return &ledger{
+func newLedger(genesis *membership.Genesis, store mvcc.Store, verifier *signature.Verifier) (*ledger, error) {
+	machine, err := state.Open(store, genesis)
+	l := &ledger{
 		genesis:       genesis,
 		verifier:      verifier,
 		machine:       machine,
@@ -50,10 +53,17 @@ func newLedger(genesis *membership.Genesis, verifier *signature.Verifier) (*ledg
 		commitBallots: map[votePosition]*wire.Ballot{},
 		epochs:        []*membership.Epoch{genesis.Epoch},
 		decodedBlocks: map[string]*operation.Block{},
-	}, err
+	}
+	if err == nil && genesis.Restore != nil {
+		head, snapshot := machine.GetHead(), machine.GetDatabase().OpenDurableSnapshot()
+		defer snapshot.Release()
+		l.baseSequence, l.baseStateDigest = head.Sequence, bytes.Clone(snapshot.Digest[:])
+		l.decisions[head.Sequence], l.epochs = head.Digest, append(l.epochs, head.Epoch)
+	}
+	return l, err
 }
 
-func (l *ledger) getSequence() uint64 { return uint64(len(l.entries)) }
+func (l *ledger) getSequence() uint64 { return l.baseSequence + uint64(len(l.entries)) }
 
 func (l *ledger) getLatestEpoch() *membership.Epoch { return l.epochs[len(l.epochs)-1] }
 
@@ -67,10 +77,18 @@ func (l *ledger) findEpoch(number uint64) *membership.Epoch {
 
 // findEntry returns nil for a sequence number that is not committed.
 func (l *ledger) findEntry(sequence uint64) *ledgerEntry {
-	if sequence == 0 || sequence > l.getSequence() {
+	if sequence <= l.baseSequence || sequence > l.getSequence() {
 		return nil
 	}
-	return &l.entries[sequence-1]
+	return &l.entries[sequence-l.baseSequence-1]
+}
+
+// hasCheckpoint reports whether the state after sequence has stateDigest.
+func (l *ledger) hasCheckpoint(sequence uint64, stateDigest []byte) bool {
+	if entry := l.findEntry(sequence); entry != nil {
+		return bytes.Equal(entry.stateDigest, stateDigest)
+	}
+	return sequence != 0 && sequence == l.baseSequence && bytes.Equal(l.baseStateDigest, stateDigest)
 }
 
 // decodeBlock returns nil for a malformed block.
@@ -113,7 +131,7 @@ func (l *ledger) areOnOneChain(first, second *wire.Ballot) bool {
 // isSupersededByCommit reports whether O2 lets a replica leave the chain of its earlier PREPARE: later
 // descends from a block that was committed in the same view and that conflicts with earlier.
 func (l *ledger) isSupersededByCommit(earlier, later *wire.Ballot) bool {
-	for sequence := later.Sequence - 1; sequence > 0; sequence-- {
+	for sequence := later.Sequence - 1; sequence > l.baseSequence; sequence-- {
 		commit := l.commitBallots[votePosition{later.Epoch, later.View, sequence}]
 		if commit != nil && l.areOnOneChain(commit, later) && !l.areOnOneChain(commit, earlier) {
 			return true
@@ -238,7 +256,7 @@ func (s *Simulation) checkBlockReference(sender *process, reference *wire.BlockR
 func (s *Simulation) checkStatus(sender *process, status *wire.Status) {
 	s.checkExecutionIsDurable(sender, status.ExecutedSequence)
 	for _, checkpoint := range status.Checkpoints {
-		if entry := s.ledger.findEntry(checkpoint.Sequence); entry == nil || !bytes.Equal(entry.stateDigest, checkpoint.StateDigest) {
+		if !s.ledger.hasCheckpoint(checkpoint.Sequence, checkpoint.StateDigest) {
 			s.failf(RuleFork, "%s has state digest %s at checkpoint sequence=%d, which differs from the ledger's", sender.name, formatDigest(checkpoint.StateDigest), checkpoint.Sequence)
 		}
 	}
@@ -278,4 +296,17 @@ func (s *Simulation) checkExecuted(source string, executed *wire.Executed) {
 		s.failf(RuleFork, "%s has epoch_digest=%s block=%s result_root=%s at sequence=%d, which differs from the ledger",
 			source, formatDigest(executed.EpochDigest), formatDigest(executed.BlockDigest), formatDigest(executed.ResultRoot), executed.Sequence)
 	}
+}
+
+// readLedger evaluates query in the ledger's latest state.
+func (s *Simulation) readLedger(reader *membership.Identity, query *wire.Query) *wire.QueryResult {
+	result := &wire.QueryResult{}
+	answer, err := s.ledger.machine.Read(reader, query, mvcc.Latest)
+	if err == nil {
+		err = result.UnmarshalVT(answer.Result)
+	}
+	if err != nil {
+		s.failf(RuleReplicaFailure, "read %v in the ledger: %v", query, err)
+	}
+	return result
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -115,13 +114,6 @@ func (s *Simulation) liftSuspension(owner *company, writes []*Write) {
 }
 
 func (s *Simulation) readMembership() *wire.MembershipState {
-	query, result := &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}}, &wire.QueryResult{}
-	answer, err := s.ledger.machine.Read(s.companies[0].Operator.Identity, query, mvcc.Latest)
-	if err == nil {
-		err = result.UnmarshalVT(answer.Result)
-	}
-	if err != nil {
-		s.failf(RuleReplicaFailure, "read the ledger's membership state: %v", err)
-	}
-	return result.Membership
+	query := &wire.Query{Kind: &wire.Query_Membership{Membership: &wire.MembershipQuery{}}}
+	return s.readLedger(s.companies[0].Operator.Identity, query).Membership
 }

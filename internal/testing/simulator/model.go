@@ -36,6 +36,8 @@ type modelState struct {
 	sequence   uint64
 	hasDataKey bool
 	keys       [KeyCount]modelKey
+	// versionFloor is below every new version. It is 0 without a restore.
+	versionFloor uint64
 }
 
 // model is a key-value store that shares no code with the state machine. The committed log fixes
@@ -48,6 +50,8 @@ type model struct {
 	// writes maps the digest of each attempt to its write.
 	writes          map[wire.Digest]*Write
 	forbiddenWrites map[wire.Digest]forbiddenWrite
+	// highestVersions is by key, and includes the history that a restore has lost.
+	highestVersions map[string]uint64
 }
 
 // forbiddenWrite is an authentic write of a Byzantine host, to a key to which it has no access.
@@ -72,7 +76,7 @@ func (state *modelState) applyTransaction(transaction *wire.Transaction) wire.Co
 			if kind.Put.ExpectedVersion != nil && *kind.Put.ExpectedVersion != key.version {
 				return wire.Code_CODE_CONFLICT
 			}
-			*key = modelKey{version: key.version + 1, value: kind.Put.Ciphertext}
+			*key = modelKey{version: max(key.version, state.versionFloor) + 1, value: kind.Put.Ciphertext}
 		case *wire.Operation_Delete:
 			next.keys[slices.Index(keyNames[:], kind.Delete.Key)].value = nil
 		}
@@ -85,6 +89,10 @@ func (state *modelState) applyTransaction(transaction *wire.Transaction) wire.Co
 func (s *Simulation) applyToModel(block *operation.Block, encodedResults [][]byte) {
 	state := s.model.getLatestState()
 	state.sequence = block.Sequence
+	if s.grants != nil {
+		s.grants.beginBlock(block)
+		defer s.grants.finishBlock()
+	}
 	var attempts []operation.Write
 	for _, request := range block.Requests {
 		attempts = append(attempts, request.Writes...)
@@ -115,16 +123,41 @@ func (s *Simulation) applyToModel(block *operation.Block, encodedResults [][]byt
 			if result.Sequence != block.Sequence || int(result.Index) != index || block.Time > write.deadline.UnixNano() {
 				s.failf(RuleExactlyOnce, "%s with deadline=%d first executed at sequence=%d index=%d time=%d with result %v", write.name, write.deadline.UnixNano(), block.Sequence, index, block.Time, result)
 			}
-			if write.transaction == nil || write.isUnmodeled {
-				continue
-			}
-			if expectedCode := state.applyTransaction(write.transaction); result.Code != expectedCode {
-				s.failf(RuleLinearizability, "%s has code=%s at sequence=%d, expected %s", write.name, result.Code, block.Sequence, expectedCode)
-			}
+			s.checkFirstOutcome(&state, write, result)
 		}
 	}
 	if len(block.Requests) > 0 {
 		s.model.states = append(s.model.states, state)
+	}
+}
+
+func (s *Simulation) checkFirstOutcome(state *modelState, write *Write, result *wire.Result) {
+	if write.transaction == nil {
+		return
+	}
+	if s.checkVersionsAreUnused(write, result); write.onRecorded != nil {
+		write.onRecorded(result)
+	} else if expectedCode := state.applyTransaction(write.transaction); result.Code != expectedCode {
+		s.failf(RuleLinearizability, "%s has code=%s at sequence=%d, expected %s",
+			write.name, result.Code, result.Sequence, expectedCode)
+	}
+}
+
+// checkVersionsAreUnused requires that no two puts of a key get the same version, even in the history that a restore
+// has lost (C5).
+func (s *Simulation) checkVersionsAreUnused(write *Write, result *wire.Result) {
+	if result.Code != wire.Code_CODE_OK {
+		return
+	}
+	for index, step := range write.transaction.Operations {
+		if put := step.GetPut(); put != nil {
+			version, highestVersion := result.Operations[index].Version, s.model.highestVersions[put.Key]
+			if version <= highestVersion {
+				s.failf(RuleReusedVersion, "%s gave key=%s version=%d, expected above %d",
+					write.name, put.Key, version, highestVersion)
+			}
+			s.model.highestVersions[put.Key] = version
+		}
 	}
 }
 

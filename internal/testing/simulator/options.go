@@ -36,6 +36,8 @@ type Options struct {
 	ClientCount, SessionCount int
 	Gateways                  GatewayOptions
 	CPUCosts                  CPUCosts
+	// ServesWatches makes replicas accept subscriptions and send hints.
+	ServesWatches bool
 	// CoreCount and IsSaturated are those of every node.Config.
 	CoreCount   int
 	IsSaturated bool
@@ -56,6 +58,8 @@ type Options struct {
 	// Faults are the kinds from which RunSeed draws during FaultDuration.
 	Faults        []FaultKind
 	FaultDuration time.Duration
+	// HasRestore adds the grant workload, and after FaultDuration restores the cluster to an earlier state.
+	HasRestore bool
 	// FaultInterval is the mean time between untriggered faults.
 	FaultInterval time.Duration
 	// MemberListInterval, if not zero, is the time between attempts to change the member list.
@@ -153,6 +157,9 @@ func DrawOptions(seed uint64) Options {
 	}
 	if seed >= FirstSiteSeed {
 		options.drawSites(r)
+	}
+	if seed >= FirstRestoreSeed && r.drawBool(0.3) {
+		options.enableRestore()
 	}
 	return options
 }

@@ -204,6 +204,9 @@ func (p *process) flushEffects() {
 			s.checkSignedBlock(p, block)
 		}
 	}
+	if p.watches != nil {
+		p.watches.SubmitChanges(effects.Changes)
+	}
 	if len(effects.SignedBlocks)+len(effects.RefusedRequests) > 0 {
 		blocks, refused := slices.Clone(effects.SignedBlocks), slices.Clone(effects.RefusedRequests)
 		p.runOnCPU(func() { p.frontend.HandleOutcomes(blocks, refused, &p.worker.Effects) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -22,6 +23,10 @@ type server struct {
 	credentials *frontend.Credentials
 	// worker also collects the effects of the readers and timers, which share its core.
 	worker frontend.Worker
+
+	// watches is nil without Options.ServesWatches.
+	watches                              *watching.Tracker
+	isHintRoundScheduled, withholdsHints bool
 
 	links   *linkServer
 	sockets []*socket
@@ -66,6 +71,9 @@ func (p *process) openFrontend() {
 		Genesis: s.genesis, Self: p.member, Node: checkedNode{p.node, p}, Driver: p, ResumptionKey: resumptionKey,
 		WorkerCount: 1, RunsJobsInline: s.options.CPUCosts == CPUCosts{}, ConnectionLimit: connectionLimit,
 	}, p.readClock())
+	if s.options.ServesWatches {
+		p.watches = watching.NewTracker(p.node, p.scheduleHintRound)
+	}
 	p.scheduleTick()
 	p.openLinkServer()
 }
@@ -75,6 +83,20 @@ func (p *process) scheduleTick() {
 		p.runOnCPU(func() { p.frontend.HandleTick(&p.worker.Effects) })
 		p.sockets = slices.DeleteFunc(p.sockets, func(open *socket) bool { return open.isClosed })
 		p.scheduleTick()
+	})
+}
+
+func (p *process) scheduleHintRound() {
+	if p.isHintRoundScheduled || p.withholdsHints {
+		return
+	}
+	p.isHintRoundScheduled = true
+	p.scheduleAfter(watching.RoundInterval, func() {
+		p.runOnCPU(func() {
+			if p.isHintRoundScheduled = false; p.watches.RunRound(&p.worker.Effects) {
+				p.scheduleHintRound()
+			}
+		})
 	})
 }
 
@@ -119,10 +141,11 @@ func (p *process) canServe() bool {
 // clientConnection is a replica's end of a host's connection. It implements frontend.Client.
 type clientConnection struct {
 	*frontend.Connection
-	socket   *socket
-	host     *client
-	exporter channel.Exporter
-	lies     connectionLies
+	socket     *socket
+	host       *client
+	exporter   channel.Exporter
+	lies       connectionLies
+	subscriber *watching.Subscriber // Nil until the first subscription.
 }
 
 // acceptByzantineHost returns the host's end of a new connection, and its exporter value. Such a host chooses its own
@@ -173,6 +196,13 @@ func (c *clientConnection) EndAuthentication(*membership.Identity) {
 
 func (c *clientConnection) HandleSessionClosed(uint32) {}
 
-func (c *clientConnection) HandleRequest(*wire.ClientMessage, *frontend.Effects) error {
-	return frontend.ErrUnavailable // Statuses, subscriptions, audit logs and backups are internal/server/replica's.
+func (c *clientConnection) HandleRequest(message *wire.ClientMessage, effects *frontend.Effects) error {
+	watches := c.socket.owner.watches
+	if watches == nil || message.GetSubscribe() == nil {
+		return frontend.ErrUnavailable // Statuses, checks of watches, audit logs and backups are internal/server/replica's.
+	}
+	if c.subscriber == nil {
+		c.subscriber = watches.NewSubscriber(c.Connection)
+	}
+	return c.subscriber.Subscribe(message.GetSubscribe(), effects.Now)
 }

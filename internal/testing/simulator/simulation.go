@@ -59,6 +59,8 @@ type Simulation struct {
 	signers     map[string]membership.Credential
 	interimKeys map[interimKeyOwner][]membership.InterimSigner
 	valueCount  uint64
+	// accessVersion and dataKeyVersion are those of the one data key that clients install.
+	accessVersion, dataKeyVersion uint64
 	// hosts holds the clients and the operators.
 	hosts            []*client
 	writesByDeadline map[int64]*Write
@@ -77,6 +79,8 @@ type Simulation struct {
 
 	ledger *ledger
 	model  model
+	// grants is nil without that workload.
+	grants *grantWorkload
 	// startedEpoch is the latest epoch that a correct replica has started.
 	startedEpoch uint64
 	// commitCounts counts the correct members that sent each COMMIT, by encoded ballot.
@@ -96,9 +100,15 @@ func New(options Options) *Simulation {
 	parameters.CheckpointIntervalBlocks = options.CheckpointIntervalBlocks
 	parameters.MaxClockSkewNs = min(parameters.MaxClockSkewNs, int64(options.MaxClockSkew))
 	cluster := pkitest.NewCluster(pkitest.Options{Seed: options.Seed, MemberCount: options.MemberCount, SpareCount: options.SpareCount, Parameters: parameters})
+	return newSimulation(options, newRandom(options.Seed, simulationStream), cluster, mvcc.NewMemoryStore())
+}
+
+// newSimulation starts at cluster.Time. ledgerStore is empty, or holds the first checkpoint of a restored cluster.
+func newSimulation(options Options, r random, cluster *pkitest.Cluster, ledgerStore mvcc.Store) *Simulation {
 	s := &Simulation{
+		scheduler:    scheduler{now: cluster.Time.Sub(pkitest.DefaultTime)},
 		options:      options,
-		random:       newRandom(options.Seed, simulationStream),
+		random:       r,
 		genesis:      cluster.Genesis,
 		plannedLists: []*membership.MemberList{cluster.Genesis.Epoch.MemberList},
 		verifier:     signature.NewVerifier(verifierCapacity),
@@ -111,10 +121,13 @@ func New(options Options) *Simulation {
 		traceHash:    sha256.New(),
 
 		writesByDeadline: map[int64]*Write{},
+		accessVersion:    1,
+		dataKeyVersion:   1,
 	}
+	s.model.highestVersions = map[string]uint64{}
 	s.tracef("options %v", options)
 	var err error
-	if s.ledger, err = newLedger(s.genesis, s.verifier); err != nil {
+	if s.ledger, err = newLedger(s.genesis, ledgerStore, s.verifier); err != nil {
 		s.failf(RuleReplicaFailure, "open the genesis state: %v", err)
 	}
 	for _, source := range cluster.Companies {
@@ -268,6 +281,9 @@ func (s *Simulation) GetOutcome() Outcome {
 
 // RunSeed runs a workload under random faults, ends the faults, and requires convergence.
 func RunSeed(options Options) Outcome {
+	if options.HasRestore {
+		return runSeedWithRestore(options)
+	}
 	s := New(options)
 	s.StartWorkload()
 	s.startFaults()

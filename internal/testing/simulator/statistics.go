@@ -11,6 +11,12 @@ type Statistics struct {
 	MemberListChangeCount int
 	// SnapshotCount and RecoveryCount count those that correct replicas completed.
 	SnapshotCount, RecoveryCount int
+	// LostWithdrawalCount counts the confirmed revocations and removals of grants that restores' sources lacked.
+	RestoreCount, LostWithdrawalCount int
+	// GrantedReadCount and DeniedReadCount count reads of the shared namespace.
+	GrantedReadCount, DeniedReadCount int
+	// SecrecyCheckCount counts the pairs of a saved put and a grantee that could obtain its data key.
+	SecrecyCheckCount int
 
 	EventCount, BlockCount, CrashCount, FaultCount int
 	// WriteCount and ReadCount count the operations that clients accepted.
@@ -40,6 +46,11 @@ func (s *Statistics) Add(other Statistics) {
 	s.MemberListChangeCount += other.MemberListChangeCount
 	s.SnapshotCount += other.SnapshotCount
 	s.RecoveryCount += other.RecoveryCount
+	s.RestoreCount += other.RestoreCount
+	s.LostWithdrawalCount += other.LostWithdrawalCount
+	s.GrantedReadCount += other.GrantedReadCount
+	s.DeniedReadCount += other.DeniedReadCount
+	s.SecrecyCheckCount += other.SecrecyCheckCount
 	s.EventCount += other.EventCount
 	s.BlockCount += other.BlockCount
 	s.CrashCount += other.CrashCount

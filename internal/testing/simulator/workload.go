@@ -16,11 +16,12 @@ func (s *Simulation) buildTransaction(operations ...*wire.Operation) *wire.Trans
 	if s.model.getLatestState().hasDataKey {
 		return &wire.Transaction{Operations: operations}
 	}
-	owner := s.companies[0].Name
-	install := &wire.InstallDataKey{Namespace: namespace, AccessVersion: 1, Commitment: make([]byte, 32), Wraps: []*wire.KeyWrap{
-		{DataKeyVersion: 1, Company: owner, Ciphertext: []byte("issuer wrap")},
-		{DataKeyVersion: 1, Company: owner, IsRecovery: true, Ciphertext: []byte("recovery wrap")},
+	owner, version := s.companies[0].Name, s.dataKeyVersion
+	install := &wire.InstallDataKey{Namespace: namespace, Commitment: make([]byte, 32), Wraps: []*wire.KeyWrap{
+		{DataKeyVersion: version, Company: owner, Ciphertext: []byte("issuer wrap")},
+		{DataKeyVersion: version, Company: owner, IsRecovery: true, Ciphertext: []byte("recovery wrap")},
 	}}
+	install.AccessVersion, install.PreviousVersion = s.accessVersion, version-1
 	return &wire.Transaction{Operations: append([]*wire.Operation{{Kind: &wire.Operation_InstallDataKey{InstallDataKey: install}}}, operations...)}
 }
 
@@ -28,7 +29,9 @@ func (s *Simulation) buildTransaction(operations ...*wire.Operation) *wire.Trans
 func (s *Simulation) buildPut(key int, expectedVersion *uint64) *wire.Operation {
 	s.valueCount++
 	value := append(fmt.Appendf(nil, "%s%d", valuePrefix, s.valueCount), make([]byte, s.options.ValuePaddingBytes)...)
-	return &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{Key: keyNames[key], Ciphertext: value, DataKeyVersion: 1, ExpectedVersion: expectedVersion}}}
+	return &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{
+		Key: keyNames[key], Ciphertext: value, DataKeyVersion: s.dataKeyVersion, ExpectedVersion: expectedVersion,
+	}}}
 }
 
 func buildDelete(key int) *wire.Operation {

@@ -1,6 +1,8 @@
 package verification
 
-// grantMutations are defects of scopes and of the expiry of grants.
+const restoreTestName = "TestC5RestoreKeepsWithdrawalsAndReusesNoVersion"
+
+// grantMutations are defects of scopes, of the expiry of grants and of restores.
 var grantMutations = []mutation{
 	{
 		name:      "outer_withdrawal_ignored",
@@ -11,5 +13,26 @@ var grantMutations = []mutation{
 		name:      "expiry_keeps_data_key",
 		edits:     []edit{{"internal/state/grant_expiry.go", "markDataKeysStale(record)", ""}},
 		detectors: []detector{{simulatorPackage, "TestS6GrantsBesideWritersRevocationsAndFaults", "can decrypt"}},
+	},
+	{
+		name: "restore_reuses_versions",
+		edits: []edit{
+			{"internal/state/key_operations.go", "record.BaseVersion, e.versionFloor) + 1", "record.BaseVersion) + 1"},
+		},
+		detectors: []detector{{simulatorPackage, restoreTestName, "reused_version"}},
+	},
+	{
+		name: "any_approver_clears_withdrawal",
+		edits: []edit{
+			{"internal/protocol/restore/merge.go", "slices.Contains(c.clearers, owner)", "len(c.clearers) > 0"},
+		},
+		detectors: []detector{{simulatorPackage, restoreTestName, "expects_access=false is_revoked=false"}},
+	},
+	{
+		name: "held_revocation_ignored",
+		edits: []edit{
+			{"internal/state/restore_admission.go", " || r.isHeld(trust, identity)", ""},
+		},
+		detectors: []detector{{simulatorPackage, restoreTestName, "expects_access=false is_revoked=true"}},
 	},
 }

@@ -16,6 +16,18 @@ func (c *Company) IssueRootOperator(name string, now time.Time) Key {
 	return c.buildKey(privateKey, pair.Chain)
 }
 
+// IssueOriginKey returns a signing key that the root signs for plan, as `heptad restore approve` does.
+func (c *Company) IssueOriginKey(plan *membership.RestorePlan) Key {
+	privateKey, lifetime := c.GenerateKey(), 2*time.Duration(c.parameters.RotationIntervalNs)
+	validity := pki.NewValidity(time.Unix(0, plan.TimeNs), lifetime, time.Duration(c.parameters.MaxClockSkewNs))
+	return c.buildKey(privateKey, requireValue(c.Root.IssueOriginKey(plan.Digest, privateKey, validity)).Chain)
+}
+
+// GetRootSigner returns the root's private key.
+func (c *Company) GetRootSigner() signature.Signer {
+	return requireValue(signature.NewSigner(c.Root.GetKeyPair().PrivateKey))
+}
+
 // AttestAuthority returns the change that keeps the issuer's CA valid after a restore.
 func (c *Company) AttestAuthority() *wire.TrustChange {
 	fingerprint := pki.ComputeFingerprint(c.Issuer.Certificate)
@@ -29,6 +41,6 @@ func (c *Company) AttestAuthority() *wire.TrustChange {
 func (c *Company) SignConfirmation(clusterID wire.Digest, operator Key, statement *wire.TrustStatement) *wire.Operation {
 	confirm := &wire.ConfirmTrust{Statement: wire.Encode(statement)}
 	signed := membership.BuildConfirmationBytes(clusterID, operator.Identity.PublicKey, confirm.Statement)
-	confirm.RootSignature = requireValue(signature.NewSigner(c.Root.GetKeyPair().PrivateKey)).Sign(signed)
+	confirm.RootSignature = c.GetRootSigner().Sign(signed)
 	return &wire.Operation{Kind: &wire.Operation_ConfirmTrust{ConfirmTrust: confirm}}
 }

@@ -1,0 +1,42 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+)
+
+// restoreWithAbsentMember returns a restored cluster of four, and the member that has not approved.
+func restoreWithAbsentMember(t *testing.T) (restored *Simulation, absentMember int) {
+	t.Helper()
+	for options := DefaultOptions(4); ; options.Seed++ {
+		lost := startClusterWithOptions(t, options)
+		lost.startGrantWorkload()
+		restored = lost.restoreCluster(lost.GetCommittedSequence())
+		require.NoError(t, lost.GetError())
+		if absentMember = slices.Index(restored.genesis.Restore.Approvals, nil); absentMember >= 0 {
+			return restored, absentMember
+		}
+	}
+}
+
+// Two empty disks meet C4 at sequence 0. No later epoch satisfies the claim of a key that is requested there (W3).
+func TestC5AbsentMemberInstallsKeysAfterSynchronizingBeforeTheFirstSnapshot(t *testing.T) {
+	s, absentMember := restoreWithAbsentMember(t)
+	_, allowSnapshots := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "snapshot_response") })
+	s.Kill(absentMember)
+	require.NoError(t, s.RunFor(time.Second)) // The issuers learn their replicas' positions.
+	putDiskBack := s.StartOnEmptyDirectories((absentMember + 1) % 4)
+	s.Start(absentMember)
+	waitUntil(t, s, func() bool { return hasNotice(s, absentMember, node.NoticeSynchronized, "C4") })
+	require.NoError(t, s.RunFor(200*time.Millisecond))
+	require.Zero(t, s.GetStatus(absentMember).ExecutedSequence)
+	putDiskBack()
+	allowSnapshots()
+	require.NoError(t, s.waitForConfirmations())
+	require.NoError(t, s.Converge())
+}
