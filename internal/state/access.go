@@ -65,14 +65,6 @@ func (a *namespaceAccess) getRecord() *wire.NamespaceRecord {
 	return a.record
 }
 
-func (r *recordReader) loadCachedNamespace(name string) *namespaceAccess {
-	return loadCached(r, r.scratch.buildKey(tableNamespace, name), func(key, value []byte) *namespaceAccess {
-		header := &wire.NamespaceRecord{DataKeyStatus: &wire.DataKeyStatus{}}
-		r.decodeRecord(key, value, header)
-		return r.buildNamespaceAccess(string(key[1:]), header)
-	})
-}
-
 // buildNamespaceAccess takes ownership of header, which is a whole record.
 func (r *recordReader) buildNamespaceAccess(name string, header *wire.NamespaceRecord) *namespaceAccess {
 	record := &wire.NamespaceRecord{Grants: header.Grants, BlockedPrincipals: header.BlockedPrincipals}

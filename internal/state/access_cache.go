@@ -2,69 +2,99 @@ package state
 
 import (
 	"bytes"
-	"sync"
+	"hash/maphash"
 	"sync/atomic"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	maxAccessCacheBytes     = 64 << 20
-	cacheEntryOverheadBytes = 160
 	// Decoded messages take a few times the size of their encoding.
 	decodedSizeFactor = 4
 	// identityBytes estimates a membership.Identity without its ID.
 	identityBytes = 256
+	// namespaceAccessBytes estimates a namespaceAccess without grants.
+	namespaceAccessBytes = 768
+	scopeWriteSlotCount  = 1 << 14
 )
 
-// accessCache holds decoded access records: namespaces, companies, revocations and signing keys.
-// It is valid for all states from firstSequence until the next change to any such record, which
-// replaces the whole cache. Entries are immutable, and a nil entry records an absence.
+// accessCache holds decoded access records: namespaces, companies, revocations and signing keys. It is valid for all
+// states from firstSequence until the next change to any such record but a scope's, which replaces the whole cache.
+// Entries are immutable, and a nil entry records an absence.
 type accessCache struct {
 	firstSequence uint64
 	// unrevokedMembers has a bit for each member whose company is known to have revoked nothing.
 	unrevokedMembers atomic.Uint64
-	// entries maps a record's key to its decoded form, and a *membership.Identity, which is immutable,
-	// to the sequence number of its earliest revocation.
-	entries   sync.Map
-	byteCount atomic.Int64
+	// records is by a record's key, and scopes by a scope's name.
+	records boundedMap[string, any]
+	scopes  boundedMap[string, cachedScope]
+	// revocations has the sequence number of the earliest revocation of an identity, which is immutable, or 0.
+	revocations boundedMap[*membership.Identity, uint64]
 }
 
-// addCacheEntry does nothing for a reader without a cache or after a storage error.
-func (r *recordReader) addCacheEntry(key, entry any, byteCount int) {
-	if r.cache == nil || r.err != nil {
-		return
-	}
-	if size := int64(cacheEntryOverheadBytes + byteCount); r.cache.byteCount.Add(size) > maxAccessCacheBytes {
-		r.cache.entries.Clear()
-		r.cache.byteCount.Store(size)
-	}
-	r.cache.entries.Store(key, entry)
+type cachedScope struct {
+	access *namespaceAccess
+	// nextSequence is that of the reader that has loaded access.
+	nextSequence uint64
 }
 
-// loadCached returns what decode makes of the access record at key, or nil if there is none.
-func loadCached[T any](r *recordReader, key []byte, decode func(key, value []byte) *T) *T {
-	if r.cache != nil {
-		if entry, isCached := r.cache.entries.Load(string(key)); isCached {
-			return entry.(*T)
-		}
-	}
-	var entry *T
-	storedKey := bytes.Clone(key) // key may be scratch memory, which decode reuses.
-	value := r.getBytes(storedKey)
-	if value != nil {
-		entry = decode(storedKey, bytes.Clone(value)) // The value would pin the memory around it.
-	}
-	r.addCacheEntry(string(storedKey), entry, len(key)+decodedSizeFactor*len(value))
-	return entry
+// scopeWrites has, by the hash of a scope's name, the last block that has written or deleted such a scope. Execution
+// sets it before it publishes the block. So a scope is the same in two published states that both include that block.
+type scopeWrites [scopeWriteSlotCount]atomic.Uint64
+
+func (w *scopeWrites) getSlot(name string) *atomic.Uint64 {
+	return &w[maphash.String(hashSeed, name)%scopeWriteSlotCount]
 }
 
-// loadCachedRecord is loadCached for a record that needs no further processing.
+// canFillCache is false for a reader without a cache, and after a storage error.
+func (r *recordReader) canFillCache() bool { return r.cache != nil && r.err == nil }
+
+// loadCachedRecord returns the shared access record at key, or nil if there is none.
 func loadCachedRecord[T any, P interface {
 	*T
 	decodable
 }](r *recordReader, key []byte) *T {
-	return loadCached(r, key, func(key, value []byte) *T {
-		record := new(T)
-		r.decodeRecord(key, value, P(record))
-		return record
-	})
+	cacheKey := string(key)
+	if r.cache != nil {
+		if entry, isCached := r.cache.records.getValue(cacheKey); isCached {
+			return entry.(*T)
+		}
+	}
+	var record *T
+	value := r.getBytes(key)
+	if value != nil {
+		record = new(T)
+		r.decodeRecord(key, bytes.Clone(value), P(record)) // The value would pin the memory around it.
+	}
+	if r.canFillCache() {
+		r.cache.records.setValue(cacheKey, record, len(key)+decodedSizeFactor*len(value))
+	}
+	return record
+}
+
+// loadCachedNamespace returns the shared access of any scope, with its expired grants, or nil if there is none.
+func (r *recordReader) loadCachedNamespace(name string) (access *namespaceAccess) {
+	var isCacheable bool
+	if r.cache != nil {
+		entry, _ := r.cache.scopes.getValue(name)
+		writeSequence := r.scopeWrites.getSlot(name).Load() // After the entry, so that it covers the entry's state.
+		if writeSequence < min(entry.nextSequence, r.nextSequence) {
+			return entry.access
+		}
+		isCacheable = writeSequence < r.nextSequence
+	}
+	key := buildKey(tableNamespace, name)
+	name = string(key[1:]) // The argument may alias a frame.
+	value := r.getBytes(key)
+	if value != nil {
+		header := &wire.NamespaceRecord{DataKeyStatus: &wire.DataKeyStatus{}}
+		r.decodeRecord(key, bytes.Clone(value), header)
+		access = r.buildNamespaceAccess(name, header)
+	}
+	if isCacheable && r.canFillCache() {
+		entry := cachedScope{access: access, nextSequence: r.nextSequence}
+		r.cache.scopes.setValue(name, entry, namespaceAccessBytes+len(key)+decodedSizeFactor*len(value))
+	}
+	return access
 }

@@ -37,13 +37,13 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 		if r.cache.unrevokedMembers.Load()&memberBit != 0 {
 			return 0
 		}
-		if earliest, isCached := r.cache.entries.Load(identity); isCached {
-			return earliest.(uint64)
+		if earliest, isCached := r.cache.revocations.getValue(identity); isCached {
+			return earliest
 		}
 	}
 	company := r.getCompanyName(identity.Member)
 	if record := r.loadCompany(company); record.GetInvalidationCount() == 0 && record.GetRevocationNumber() == 0 {
-		if r.cache != nil && r.err == nil {
+		if r.canFillCache() {
 			r.cache.unrevokedMembers.Or(memberBit)
 		}
 		return 0
@@ -61,7 +61,10 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 	for _, fingerprint := range identity.Fingerprints {
 		observeRevocation(buildRevocationKey(company, revokedFingerprint, fingerprint[:]))
 	}
-	r.addCacheEntry(identity, earliest, identityBytes+len(identity.ID)+min(len(identity.Groups), 1)*wire.MaxCertificateBytes)
+	if r.canFillCache() {
+		byteCount := identityBytes + len(identity.ID) + min(len(identity.Groups), 1)*wire.MaxCertificateBytes
+		r.cache.revocations.setValue(identity, earliest, byteCount)
+	}
 	return earliest
 }
 

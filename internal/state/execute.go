@@ -127,7 +127,10 @@ func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainC
 	m.memory.reset()
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
-		recordReader:    recordReader{source: writes, members: epoch.MemberList, cache: cache, namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch, rules: rules.Revision1},
+		recordReader: recordReader{
+			source: writes, members: epoch.MemberList, cache: cache, scopeWrites: &m.scopeWrites,
+			namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch, rules: rules.Revision1,
+		},
 		executionMemory: &m.memory,
 		writes:          writes,
 		chains:          chains,
@@ -153,7 +156,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	record := parent.record.CloneVT()
 	record.Sequence, record.BlockEpoch, record.BlockDigest = block.Sequence, parent.head.Epoch.Number, bytes.Clone(block.Digest[:])
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
-	e.rules = block.Rules
+	e.rules, e.nextSequence = block.Rules, block.Sequence
 	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
 
 	writeCount := block.GetWriteCount()
@@ -313,7 +316,11 @@ func (e *executor) saveAccessRecord(key []byte, record wire.Encodable) {
 
 // invalidateAccessRecord follows the write or the deletion of a record that the access cache holds.
 func (e *executor) invalidateAccessRecord(key []byte) {
-	e.cache = &accessCache{firstSequence: e.head.Sequence}
+	if key[0] == tableNamespace {
+		e.scopeWrites.getSlot(string(key[1:])).Store(e.nextSequence)
+	} else {
+		e.cache = &accessCache{firstSequence: e.head.Sequence}
+	}
 	switch key[0] {
 	case tableSigningKey: // No reader's access depends on it.
 	case tableNamespace:

@@ -53,6 +53,7 @@ type Machine struct {
 	commitMutex sync.RWMutex
 	latest      atomic.Pointer[publishedState]
 	changeCache changeCache
+	scopeWrites scopeWrites
 	// memory belongs to the goroutine that calls Execute.
 	memory executionMemory
 }

@@ -27,7 +27,8 @@ func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult
 		if len(head.TimerCursor) > 0 && getTimerTime(head.TimerCursor) <= head.TimeNs {
 			page.DueTimerTimeNs = max(1, getTimerTime(head.TimerCursor))
 		}
-		return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: page}
+		q.result.Code, q.result.Changes = wire.Code_CODE_OK, page
+		return &q.result
 	}
 	first, last := query.From.GetSequence(), head.Sequence
 	if head.ChangeLogHorizon != 0 && first <= head.ChangeLogHorizon {
@@ -42,7 +43,8 @@ func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult
 	if filter.isPrefix {
 		filter.topic.name = findTopicName(filter.name)
 	}
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, Changes: q.buildChangePage(&filter, first, last)}
+	q.result.Code, q.result.Changes = wire.Code_CODE_OK, q.buildChangePage(&filter, first, last)
+	return &q.result
 }
 
 // changeFilter selects the changes of one page. name is relative to the namespace, and topic covers it.

@@ -22,8 +22,12 @@ type decodable interface {
 type recordReader struct {
 	source  mvcc.Reader
 	members *membership.MemberList
-	// cache is nil if the state is older than the last change to an access record.
+	// cache is nil if the state is older than the last change to an access record other than a scope.
 	cache *accessCache
+	// scopeWrites is required with a cache.
+	scopeWrites *scopeWrites
+	// nextSequence follows the state's last complete block. With 0, no scope is cached.
+	nextSequence uint64
 	// namespaces belongs to one block or one query, and may be nil.
 	namespaces *namespaceMemo
 	// rules is the revision of the executing block, or the one in force at the state that a query reads.

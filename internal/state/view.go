@@ -45,7 +45,7 @@ func (m *Machine) acquirePinnedView(owner mvcc.PinOwner, sequence uint64) (*stat
 	}
 	// The view is ahead of the head only inside FinishRestore.
 	if latest.cache.firstSequence <= state.view.Sequence && state.view.Sequence <= latest.head.Sequence {
-		state.cache = latest.cache
+		state.cache, state.scopeWrites, state.nextSequence = latest.cache, &m.scopeWrites, state.view.Sequence+1
 	}
 	if state.view.Sequence < latest.rulesSequence || latest.head.Sequence < state.view.Sequence {
 		state.rules = getNextRules(state.loadHead())
