@@ -15,6 +15,9 @@ const (
 	// touches under 1% of the requests.
 	minCollectionInterval = 10 * time.Second
 	maxCollectionInterval = time.Minute
+	// The time of a collection follows the part of the heap that has pointers. Above baseScanBytes of that, the
+	// intervals and the limit of the headroom grow in proportion.
+	baseScanBytes = 128 << 20
 	// minPercent keeps a live heap that outgrows the headroom from being collected continuously.
 	minPercent = 50
 	// populateStepBytes bounds the time for which one call locks the process's mappings.
@@ -55,17 +58,25 @@ type headroom struct {
 	// exceed maxSpareBytes, which suits the machine's memory.
 	basePercent             int
 	maxBytes, maxSpareBytes uint64
-	byteCount               uint64
+	// maxScaledBytes replaces both limits if it is higher, as far as the heap's pointers justify that.
+	maxScaledBytes uint64
+	byteCount      uint64
 }
 
 // computePercent takes the outcome of a collection, and returns the percentage for the next.
-func (h *headroom) computePercent(liveBytes uint64, interval time.Duration) int {
+func (h *headroom) computePercent(liveBytes, scanBytes uint64, interval time.Duration) int {
+	maxBytes, maxSpareBytes := h.maxBytes, h.maxSpareBytes
+	if scale := float64(scanBytes) / baseScanBytes; scale > 1 {
+		scaledBytes := min(uint64(scale*float64(min(maxBytes, maxSpareBytes))), h.maxScaledBytes)
+		maxBytes, maxSpareBytes = max(maxBytes, scaledBytes), max(maxSpareBytes, scaledBytes)
+		interval = time.Duration(float64(interval) / scale)
+	}
 	if interval < minCollectionInterval {
 		h.byteCount *= 2
 	} else if interval > maxCollectionInterval {
 		h.byteCount /= 2
 	}
-	h.byteCount = min(h.maxBytes, max(min(h.byteCount, h.maxSpareBytes), liveBytes*uint64(h.basePercent)/100))
+	h.byteCount = min(maxBytes, max(min(h.byteCount, maxSpareBytes), liveBytes*uint64(h.basePercent)/100))
 	return max(minPercent, int(100*h.byteCount/liveBytes))
 }
 
@@ -75,7 +86,7 @@ func (h *headroom) computePercent(liveBytes uint64, interval time.Duration) int 
 func (h *headroom) follow(address uintptr, rangeBytes uint64) {
 	collectionTime, populatedBytes := time.Now(), uint64(0)
 	callAfterEachCollection(func() {
-		debug.SetGCPercent(h.computePercent(getLiveBytes(), time.Since(collectionTime)))
+		debug.SetGCPercent(h.computePercent(getLiveBytes(), readMetric("/gc/scan/total:bytes"), time.Since(collectionTime)))
 		collectionTime = time.Now()
 		goalBytes := min(readMetric("/gc/heap/goal:bytes"), rangeBytes)
 		populatedBytes = min(populatedBytes, goalBytes/populateStepBytes*populateStepBytes) // The runtime releases the rest.

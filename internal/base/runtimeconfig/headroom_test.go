@@ -19,7 +19,17 @@ func TestHeadroomFollowsCollectionIntervalWithinItsBounds(t *testing.T) {
 		{100, time.Hour, 500}, {100, time.Hour, 250}, {100, time.Hour, 200},
 		{600, time.Hour, 200}, {1000, time.Second, 150}, {10_000, time.Second, minPercent},
 	} {
-		require.Equal(t, step.expectedPercent, state.computePercent(step.liveBytes, step.interval), "index=%d", index)
+		require.Equal(t, step.expectedPercent, state.computePercent(step.liveBytes, 0, step.interval), "index=%d", index)
+	}
+}
+
+func TestHeadroomGrowsWithScannedHeapUpToItsShareOfMemory(t *testing.T) {
+	for maxScaledBytes, expectedPercent := range map[uint64]int{500: 100, 3000: 300, 9000: 400} {
+		state, percent := headroom{basePercent: 200, maxBytes: 1000, maxSpareBytes: 2000, maxScaledBytes: maxScaledBytes}, 0
+		for range 4 {
+			percent = state.computePercent(1000, 4*baseScanBytes, 3*minCollectionInterval)
+		}
+		require.Equal(t, expectedPercent, percent, "maxScaledBytes=%d", maxScaledBytes)
 	}
 }
 

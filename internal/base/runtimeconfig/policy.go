@@ -19,7 +19,7 @@ type Policy struct {
 	// hugePageBytes is how much of the heap is backed by transparent huge pages. Where those are opt-in,
 	// the Go runtime does not ask for them, and a virtual machine spends much of its time on page walks.
 	hugePageBytes uint64
-	// maxHeadroomBytes, if not zero, bounds the heap's growth between collections.
+	// maxHeadroomBytes, if not zero, bounds the growth between collections of a heap with few pointers.
 	maxHeadroomBytes uint64
 	// extraProcessorCount is added to GOMAXPROCS, at most doubling it, or tripling it on one core. The runtime polls the network only on
 	// an idle processor, so a read otherwise waits whenever all run signatures, execution or a sync. The
@@ -38,7 +38,9 @@ var (
 	// BulkCommand suits a live heap that grows with the input, which ShortCommand would multiply by nine.
 	BulkCommand = Policy{gcPercent: 50}
 	// Replica suits a live heap that is bounded by caches. At the default, a tenth of the CPU goes to marking.
-	Replica = Policy{gcPercent: 200, hugePageBytes: 3 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3, maxProcessorCount: 8}
+	Replica = Policy{
+		gcPercent: 200, hugePageBytes: 8 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3, maxProcessorCount: 8,
+	}
 	// Gateway suits a live heap that consists of the buffers of its connections. Its events are so short that idle processors,
 	// which spin in search of work, would take nearly half of its time.
 	Gateway = Policy{gcPercent: 200, maxProcessorCount: 2}
@@ -78,7 +80,11 @@ func (p Policy) Apply() {
 	case p.maxHeadroomBytes == 0:
 		debug.SetGCPercent(p.gcPercent)
 	default:
-		(&headroom{basePercent: p.gcPercent, maxBytes: p.maxHeadroomBytes, maxSpareBytes: memoryBytes / 16}).follow(address, p.hugePageBytes)
+		limits := &headroom{
+			basePercent: p.gcPercent, maxBytes: p.maxHeadroomBytes,
+			maxSpareBytes: memoryBytes / 16, maxScaledBytes: memoryBytes / 5,
+		}
+		limits.follow(address, p.hugePageBytes)
 	}
 }
 
