@@ -2,8 +2,6 @@
 // robin over a tree of flows. The cost of an item may be charged after it is served.
 package fairqueue
 
-import "container/list"
-
 // Share is what a flow gets among its siblings.
 type Share struct {
 	// Quantum is the cost that the flow may spend in one turn.
@@ -20,54 +18,56 @@ type Flow[Item any] struct {
 	debt     int64
 	hasTurn  bool
 	isPaused bool
-	// entries holds the items, or the child flows that are not empty.
-	entries list.List
-	// position is the flow's entry in its parent.
-	position *list.Element
+	items    ring[Item]
+	// children holds the child flows that are neither empty nor paused.
+	children ring[*Flow[Item]]
+	// entry is the flow's own in its parent's children.
+	entry Entry[*Flow[Item]]
 }
-
-// Position identifies a queued item.
-type Position = *list.Element
 
 // Attach makes an empty flow a child of parent.
 func (f *Flow[Item]) Attach(parent *Flow[Item], share Share) { f.parent, f.share = parent, share }
 
 // IsEmpty reports whether no item waits in the flow or in a descendant that is not paused.
-func (f *Flow[Item]) IsEmpty() bool { return f.entries.Len() == 0 }
-
-// GetLength returns the number of the flow's own items, or of its children that are not empty.
-func (f *Flow[Item]) GetLength() int { return f.entries.Len() }
+func (f *Flow[Item]) IsEmpty() bool { return f.items.front == nil && f.children.front == nil }
 
 // PushBack queues item behind the flow's others.
-func (f *Flow[Item]) PushBack(item Item) Position {
+func (f *Flow[Item]) PushBack(item Item) *Entry[Item] {
 	f.activate()
-	return f.entries.PushBack(item)
+	entry := &Entry[Item]{value: item}
+	f.items.pushBack(entry)
+	return entry
 }
 
 // PushFront queues item ahead of the flow's others.
-func (f *Flow[Item]) PushFront(item Item) Position {
-	f.activate()
-	return f.entries.PushFront(item)
+func (f *Flow[Item]) PushFront(item Item) *Entry[Item] {
+	f.items.front = f.PushBack(item)
+	return f.items.front
 }
 
 func (f *Flow[Item]) activate() {
-	if f.parent != nil && f.position == nil && !f.isPaused {
+	if f.parent != nil && !f.entry.isQueued() && !f.isPaused {
 		f.parent.activate()
-		f.position = f.parent.entries.PushBack(f)
+		f.entry.value = f
+		f.parent.children.pushBack(&f.entry)
 	}
 }
 
 // Remove takes an item out of the flow that it was pushed to.
-func (f *Flow[Item]) Remove(position Position) {
-	if f.entries.Remove(position); f.IsEmpty() {
+func (f *Flow[Item]) Remove(entry *Entry[Item]) {
+	f.items.removeEntry(entry)
+	if f.IsEmpty() {
 		f.deactivate()
 	}
 }
 
 // MoveToFront gives a flow that is not empty the next turn among its siblings, and cancels its debt.
 func (f *Flow[Item]) MoveToFront() {
-	if f.position != nil {
-		f.parent.entries.MoveToFront(f.position)
+	if f.entry.isQueued() {
+		siblings := &f.parent.children
+		siblings.removeEntry(&f.entry)
+		siblings.pushBack(&f.entry)
+		siblings.front = &f.entry
 		f.hasTurn, f.debt = false, 0
 	}
 }
@@ -82,20 +82,22 @@ func (f *Flow[Item]) SetPaused(isPaused bool) {
 }
 
 func (f *Flow[Item]) deactivate() {
-	if f.position != nil {
-		f.parent.Remove(f.position)
-		f.position, f.hasTurn, f.debt = nil, false, max(f.debt, 0) // An idle flow saves no credit.
+	if f.entry.isQueued() {
+		f.parent.children.removeEntry(&f.entry)
+		if f.parent.IsEmpty() {
+			f.parent.deactivate()
+		}
+		f.hasTurn, f.debt = false, max(f.debt, 0) // An idle flow saves no credit.
 	}
 }
 
 // Peek returns the item to serve next. It requires a flow that is not empty.
-func (f *Flow[Item]) Peek() (Item, Position) {
+func (f *Flow[Item]) Peek() (Item, *Entry[Item]) {
 	for {
-		front := f.entries.Front()
-		child, isFlow := front.Value.(*Flow[Item])
-		if !isFlow {
-			return front.Value.(Item), front
+		if front := f.items.front; front != nil {
+			return front.value, front
 		}
+		child := f.children.front.value
 		if !child.hasTurn {
 			child.hasTurn, child.debt = true, child.debt-child.share.Quantum
 		}
@@ -104,7 +106,7 @@ func (f *Flow[Item]) Peek() (Item, Position) {
 			continue
 		}
 		child.hasTurn = false
-		f.entries.MoveToBack(front)
+		f.children.front = child.entry.next
 	}
 }
 

@@ -93,3 +93,13 @@ func TestItemsOfFlowKeepTheirOrder(t *testing.T) {
 	flow.Remove(removed)
 	require.Equal(t, "abc", serveItems(&root))
 }
+
+func TestItemTakesOneAllocationAtAnyDepth(t *testing.T) {
+	var flows [5]Flow[int]
+	for depth := 1; depth < len(flows); depth++ {
+		flows[depth].Attach(&flows[depth-1], Share{Quantum: 1, MaxDebt: 1})
+	}
+	leaf := &flows[len(flows)-1]
+	require.EqualValues(t, 1, testing.AllocsPerRun(100, func() { leaf.Remove(leaf.PushBack(1000)) }))
+	require.True(t, flows[0].IsEmpty())
+}

@@ -69,7 +69,7 @@ type Operation struct {
 	write     *Write
 	startTime time.Time
 	// position is nil unless the operation waits in its session's flow.
-	position fairqueue.Position
+	position *fairqueue.Entry[*Operation]
 	// isRefusable is set for a read that is not exempt, and for a write that is not a command.
 	isRefusable, wasDeferred, isDone bool
 }

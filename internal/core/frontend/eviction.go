@@ -24,21 +24,18 @@ var errRevokedAccountHolder = fmt.Errorf("%w: %w", ErrSessionNotAdmitted, state.
 // closeBufferingConnections closes the connections with the largest buffers until each quota holds the rest.
 // A client makes the transport allocate without any request in progress, so no refusal could bound that.
 func (s *Server) closeBufferingConnections() {
+	if s.sumBufferedBytes() <= maxBufferedBytesPerIdentity {
+		return
+	}
 	type holder struct {
 		*Connection
 		byteCount int
 	}
 	var holders []holder
-	totalBytes := 0
-	s.connectionMutex.RLock()
-	for _, c := range s.connections {
+	for _, c := range s.ListConnections() {
 		if byteCount := c.sender.GetBufferedBytes(); byteCount > 0 {
-			holders, totalBytes = append(holders, holder{c, byteCount}), totalBytes+byteCount
+			holders = append(holders, holder{c, byteCount})
 		}
-	}
-	s.connectionMutex.RUnlock()
-	if totalBytes <= maxBufferedBytesPerIdentity {
-		return
 	}
 	// Equal buffers keep their order between ticks, so a connection that is still closing displaces no other.
 	slices.SortFunc(holders, func(first, second holder) int {
@@ -51,6 +48,15 @@ func (s *Server) closeBufferingConnections() {
 			c.sender.Close()
 		}
 	}
+}
+
+func (s *Server) sumBufferedBytes() (totalBytes int) {
+	s.connectionMutex.RLock()
+	defer s.connectionMutex.RUnlock()
+	for _, c := range s.connections {
+		totalBytes += c.sender.GetBufferedBytes()
+	}
+	return totalBytes
 }
 
 // shortageState lets revoked identities hold quotas only while no request is refused for lack of space. Otherwise

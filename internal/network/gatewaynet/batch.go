@@ -120,7 +120,7 @@ func (c *PacketConn) mustTakeTurns(recordBytes int) bool {
 
 func (c *PacketConn) endBatch() {
 	if c.batch != nil {
-		_ = c.conn.Queue(transport.Encoded(*c.batch)) // The channels repeat what is lost.
+		_ = c.conn.Queue((*transport.Encoded)(c.batch)) // The channels repeat what is lost.
 		*c.batch = (*c.batch)[:0]
 		batchBuffers.Put(c.batch)
 		c.batch = nil

@@ -129,7 +129,7 @@ func (l *Link) readMessage(buffer []byte) ([]byte, error) {
 		l.stream = transport.NewStreamReader(l.receiver, l.base.GetOptions())
 		go l.receiveBulkMessages()
 	}
-	frame, err := l.stream.ReadFrame()
+	frame, err := l.stream.ReadFrameInto(buffer)
 	if errors.Is(err, errBulkMessageReady) {
 		return l.receiver.takeBulkMessage(), nil
 	}

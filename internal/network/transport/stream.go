@@ -62,5 +62,8 @@ func NewStreamReader(input io.Reader, options Options) *StreamReader {
 	return stream
 }
 
-// ReadFrame returns the next message. After a temporary error of the input, the next call continues the frame.
-func (r *StreamReader) ReadFrame() ([]byte, error) { return r.reader.readFrame(nil) }
+// ReadFrameInto returns the next message, in buffer if it fits. After a temporary error of the input, the next call
+// continues the frame in the earlier buffer.
+func (r *StreamReader) ReadFrameInto(buffer []byte) ([]byte, error) {
+	return r.reader.readFrame(buffer)
+}
