@@ -1,14 +1,19 @@
 package runtimeconfig
 
 import (
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // allocateHugePages returns a slice whose address range keeps the advice after the slice is collected.
+// Its content is undefined: make would clear, and so touch, the whole range if its first page had been used before.
 func allocateHugePages(byteCount uint64) []byte {
-	pages := make([]byte, byteCount)
+	var builder strings.Builder
+	builder.Grow(int(byteCount))
+	builder.WriteByte(0) // An empty string has no address.
+	pages := unsafe.Slice(unsafe.StringData(builder.String()), byteCount)
 	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
 	return pages
 }
