@@ -20,8 +20,11 @@ const (
 
 // replyGroup counts the replies to one request.
 type replyGroup struct {
-	group   byte
-	replied quorum.MemberSet
+	group byte
+	// isTimed holds until a quorum has replied. firstReplyTimeUs wraps around, so that both fit in the struct's padding.
+	isTimed          bool
+	firstReplyTimeUs uint32
+	replied          quorum.MemberSet
 }
 
 type hold struct {
@@ -31,16 +34,21 @@ type hold struct {
 
 // countReply reports whether the packet should wait. A host's channels may be divided among two gateways, so
 // each waits only until all but f of its own have replied.
-func (h *Host) countReply(group byte, member int) (shouldWait bool) {
+func (h *Host) countReply(group byte, member int, now time.Time) (shouldWait bool) {
 	if group == 0 {
 		return false
 	}
 	counted := &h.groups[group%groupCount]
 	if counted.group != group {
-		*counted = replyGroup{group: group}
+		*counted = replyGroup{group: group, isTimed: true, firstReplyTimeUs: uint32(now.UnixMicro())}
 	}
 	counted.replied.Add(member)
-	return (h.attached &^ counted.replied).GetCount() > h.owner.getFaultCount()
+	shouldWait = (h.attached &^ counted.replied).GetCount() > h.owner.getFaultCount()
+	if !shouldWait && counted.isTimed {
+		counted.isTimed = false
+		h.owner.statistics.QuorumWaits.addWait(int32(uint32(now.UnixMicro()) - counted.firstReplyTimeUs))
+	}
+	return shouldWait
 }
 
 // countHint reports whether the packet should wait. A host reads once f+1 members have hinted (R6), and the
@@ -69,7 +77,7 @@ func (s *Switch) scheduleRelease(host *Host, group byte, member int, effects *Ef
 			host.hasUpdate, s.updatedHosts = true, append(s.updatedHosts, host)
 		}
 	default:
-		shouldWait = host.countReply(group, member)
+		shouldWait = host.countReply(group, member, effects.Now)
 		host.awaitsQuorum = shouldWait
 	}
 	if shouldWait {

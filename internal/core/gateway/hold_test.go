@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +42,14 @@ func TestUpdatesWaitForTheQuorumAndThenForOneTick(t *testing.T) {
 	require.Len(t, f.hostSink.flushed, 9)
 	runTick()
 	require.Len(t, f.hostSink.flushed, 10)
+}
+
+func TestQuorumWaitIsCountedOncePerRequest(t *testing.T) {
+	f := newFixture(t)
+	f.effects.Now = time.UnixMicro(1<<32 - 1500) // The stored time wraps around during the request.
+	for member := range 7 {
+		f.sendReply(member, 0x81, 0)
+		f.effects.Now = f.effects.Now.Add(750 * time.Microsecond)
+	}
+	require.Equal(t, WaitHistogram{Counts: [16]uint64{4: 1}, SumUs: 3000}, f.GetStatistics().QuorumWaits)
 }

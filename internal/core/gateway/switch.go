@@ -45,6 +45,8 @@ type Statistics struct {
 	HostCount, RouteCount                int
 	LinkedMembers                        quorum.MemberSet
 	RequestPacketCount, ReplyPacketCount uint64
+	// QuorumWaits holds the times from the first reply to a request until the one that completes its quorum.
+	QuorumWaits WaitHistogram
 }
 
 // route joins one channel's address on its host's connection with its address on the member's link.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -40,6 +41,7 @@ type server struct {
 
 	warningLimiter                       rate.Sometimes
 	handshakeCount, failedHandshakeCount atomic.Uint64
+	handshakeDurations                   prometheus.Histogram
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -54,7 +56,7 @@ func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger,
 		return err
 	}
 	s := &server{
-		files: files, logger: logger,
+		files: files, logger: logger, handshakeDurations: newHandshakeDurations(),
 		network: gatewaynet.NewGateway(gatewaynet.GatewayConfig{
 			ClusterID: files.clusterID, OwnMember: files.member, GetMembers: files.members.Load, GetCredential: files.getCredential,
 			OnMembersChange: files.saveMembers, Addresses: settings.DialAddresses, Logger: logger, WrapSink: wrapSink,
@@ -91,6 +93,7 @@ func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger,
 }
 
 func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
+	startTime := time.Now()
 	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, accepted.AddAdmission(gatewaynet.HostOptions))
 	if err != nil {
 		s.failedHandshakeCount.Add(1)
@@ -99,6 +102,7 @@ func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
 	}
 	defer conn.Close()
 	s.handshakeCount.Add(1)
+	s.handshakeDurations.Observe(time.Since(startTime).Seconds())
 	s.network.ServeHost(conn, accepted)
 }
 

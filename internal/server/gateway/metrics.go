@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rivenmoor/heptad/internal/core/gateway"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 )
 
@@ -14,9 +15,30 @@ const metricPrefix = "heptad_gateway_"
 var memberLinkedDescription = prometheus.NewDesc(
 	metricPrefix+"member_linked", "1 if the gateway has a link to this voter.", []string{"member"}, nil)
 
+var quorumWaitDescription = prometheus.NewDesc(metricPrefix+"quorum_wait_seconds",
+	"Time from the first reply to a request until the reply that completes its quorum.", nil, nil)
+
+func convertQuorumWaits(waits gateway.WaitHistogram) prometheus.Metric {
+	buckets, totalCount := map[float64]uint64{}, uint64(0)
+	for index, count := range waits.Counts {
+		totalCount += count
+		if index < len(waits.Counts)-1 {
+			buckets[(gateway.FirstWaitBound << index).Seconds()] = totalCount
+		}
+	}
+	return prometheus.MustNewConstHistogram(quorumWaitDescription, totalCount, float64(waits.SumUs)/1e6, buckets)
+}
+
+func newHandshakeDurations() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name: metricPrefix + "handshake_duration_seconds", Help: "Time of a completed TLS handshake with a host.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+	})
+}
+
 func (s *server) buildMonitoredProcess() monitoring.Process {
 	return monitoring.Process{
-		Collectors:     []prometheus.Collector{prometheus.CollectorFunc(s.collectMetrics)},
+		Collectors:     []prometheus.Collector{prometheus.CollectorFunc(s.collectMetrics), s.handshakeDurations},
 		CheckLiveness:  func(context.Context) error { return nil },
 		CheckReadiness: s.checkReadiness,
 	}
@@ -52,6 +74,7 @@ func (s *server) collectMetrics(metrics chan<- prometheus.Metric) {
 	emitMetric(counter, "reply_packets_total", "Packets from replicas to hosts.", float64(statistics.ReplyPacketCount))
 	emitMetric(counter, "handshakes_total", "Completed TLS handshakes with hosts.", float64(s.handshakeCount.Load()))
 	emitMetric(counter, "failed_handshakes_total", "Failed TLS handshakes with hosts.", float64(s.failedHandshakeCount.Load()))
+	metrics <- convertQuorumWaits(statistics.QuorumWaits)
 	for _, voter := range members.GetVoters() {
 		value := 0.0
 		if statistics.LinkedMembers.Has(voter) {

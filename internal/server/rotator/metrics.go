@@ -19,7 +19,10 @@ var (
 		"Longest time for which a rotation has been due, according to this rotator's last reads.", []string{"engine"}, nil)
 )
 
-type metrics struct{ rotations, failures *prometheus.CounterVec }
+type metrics struct {
+	rotations, failures *prometheus.CounterVec
+	stepDurations       *prometheus.HistogramVec
+}
 
 func newMetrics() *metrics {
 	return &metrics{
@@ -28,6 +31,10 @@ func newMetrics() *metrics {
 		}, []string{"engine"}),
 		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "failures_total", Help: "Failed attempts, except those that another rotator has superseded.",
+		}, []string{"engine", "step"}),
+		stepDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: metricPrefix + "step_duration_seconds", Help: "Time of one step of an attempt, whatever its outcome.",
+			Buckets: prometheus.ExponentialBuckets(0.004, 2, 14),
 		}, []string{"engine", "step"}),
 	}
 }
@@ -58,6 +65,7 @@ func (r *Rotator) collectMetrics(output chan<- prometheus.Metric) {
 		output <- r.metrics.rotations.WithLabelValues(engineName)
 	}
 	r.metrics.failures.Collect(output)
+	r.metrics.stepDurations.Collect(output)
 }
 
 // recordDueTime takes the zero time for now, unless the rotation was due before.

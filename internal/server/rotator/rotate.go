@@ -96,7 +96,9 @@ func (c *Credential) runAttempt(parent context.Context, s snapshot) error {
 			deadline = time.Now().Add(c.GetTimeout())
 		}
 		stepContext, cancelStep := context.WithDeadline(ctx, deadline)
+		step, startTime := attempt.Step, time.Now()
 		attempt.RunStep(stepContext)
+		c.rotator.metrics.stepDurations.WithLabelValues(c.Engine, step.String()).Observe(time.Since(startTime).Seconds())
 		cancelStep()
 	}
 	if attempt.Err == nil {

@@ -109,6 +109,7 @@ func (f *fixture) testOutage(t *testing.T) {
 		return statuses[0]
 	}
 	waitForPage(t, metricsAddress+"/metrics", `heptad_rotator_failures_total{engine="command",step="apply"} [1-9]`)
+	waitForPage(t, metricsAddress+"/metrics", `_step_duration_seconds_count{engine="command",step="apply"} [1-9]`)
 	waitForPage(t, metricsAddress+"/metrics", `heptad_rotator_overdue_seconds{engine="command"} [1-9]`)
 	alertMetrics := regexp.MustCompile(`heptad_rotator_\w+`).FindAllString(readFile(t, "../../../../deploy/alerts.yml"), -1)
 	require.NotEmpty(t, alertMetrics)
