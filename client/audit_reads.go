@@ -17,18 +17,22 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// AuditRead is one replica's unverified record of a read that it answered.
+// AuditRead is one replica's unverified record of a read that it answered, or of a write that it denied.
 type AuditRead struct {
-	Replica string    `json:"replica"`
+	Replica string    `json:"replica,omitempty"`
 	Time    time.Time `json:"time"`
-	// Action is get, multi_get, metadata, list, changes or data_key. Two more values are markers: gap,
+	// Action is get, multi_get, metadata, list, changes, data_key or write. Two more values are markers: gap,
 	// where the replica dropped records, and restart, before which it may have lost a few.
 	Action string `json:"action"`
 	Reader string `json:"reader,omitempty"`
 	Target string `json:"target,omitempty"`
+	// Operation is the kind of a denied write, as in AuditEntry.Action.
+	Operation string `json:"operation,omitempty"`
+	// Count is the number of equal requests that the record stands for. Time is that of the last.
+	Count uint64 `json:"count,omitempty"`
 	// Version is the requested version, or 0 for the current one.
 	Version uint64 `json:"version,omitempty"`
-	// IsRejected reports a denied or invalid query.
+	// IsRejected reports a denied or invalid query, or a denied write.
 	IsRejected bool `json:"is_rejected,omitempty"`
 	// LostCount is an upper bound on the records that a gap stands for, or 0 if the disk budget has deleted all earlier ones.
 	LostCount uint64 `json:"lost_count,omitempty"`
@@ -89,13 +93,18 @@ func (s *Session) fetchAuditPage(ctx context.Context, member int, request *wire.
 	return page, cmp.Or(err, admissionErr)
 }
 
+// convertSinceTime returns wire.AuditFetch.SinceNs.
+func convertSinceTime(since time.Time) int64 {
+	if since.After(time.Unix(0, 0)) {
+		return since.UnixNano()
+	}
+	return 0
+}
+
 func listReadLogs(ctx context.Context, fetchPage auditPageFetcher, members *membership.MemberList, cursors []readLogCursor,
 	options *AuditReadOptions, visit func(AuditRead) error,
 ) (failures map[string]error, err error) {
-	sinceNs := int64(0)
-	if options.Since.After(time.Unix(0, 0)) {
-		sinceNs = options.Since.UnixNano()
-	}
+	sinceNs := convertSinceTime(options.Since)
 	requests := newAuditRequests(ctx, fetchPage, members)
 	defer requests.cancelAll()
 	// The end of a log is its replica's own statement, so f of them may never make it.
@@ -161,13 +170,14 @@ func decodeAuditReads(replica string, frame []byte, options *AuditReadOptions) (
 	}
 	since := options.Since.Truncate(time.Millisecond)
 	err = audit.DecodeReads(content, func(record *audit.Read) {
-		isMarker := record.Kind == audit.KindGap || record.Kind == audit.KindRestart
+		isMarker := record.Kind.IsMarker()
 		read := AuditRead{Replica: replica, Time: time.UnixMilli(record.TimeMs).UTC(), Action: record.Kind.String(), IsRejected: record.IsRejected}
 		if read.Time.Before(since) || !isMarker && !strings.HasPrefix(string(record.Target), options.Prefix) {
 			return
 		}
+		read.Operation, read.Count = string(record.Operation), max(record.RepeatCount, 1)
 		if read.Reader, read.Target, read.Version = string(record.Reader), string(record.Target), record.Number; isMarker {
-			read.Version, read.LostCount = 0, record.Number
+			read.Version, read.Count, read.LostCount = 0, 0, record.Number
 		}
 		reads = append(reads, read)
 	})

@@ -34,7 +34,10 @@ Replicas delete the oldest entries at their disk budget. To keep them, append to
 --from-index continues after the file's last line, and --anchored ends where the file stays verifiable.
 
 Entries that no replica has are named on standard error. The exit status is then 1, unless they are
-the oldest ones and --from-index did not ask for them. --timeout applies to each step.`,
+the oldest ones and --from-index did not ask for them. --timeout applies to each step.
+
+--follow also prints reads and denied writes, with "log":"reads". Those are the replicas' own statements,
+and "replica_count" is the number that recorded each.`,
 		Example: "  heptad audit --last 20\n  heptad audit --since 24h | grep remove_grant\n  heptad audit --anchored --from-index 16385 >> audit.jsonl",
 		Args:    cobra.NoArgs,
 	}
@@ -43,7 +46,8 @@ the oldest ones and --from-index did not ask for them. --timeout applies to each
 	command.Flags().Uint64Var(&options.LastCount, "last", 0, "print only the newest `COUNT` entries")
 	command.Flags().BoolVar(&options.IsAnchored, "anchored", false, "end at the last multiple of 16384 entries")
 	command.Flags().Var((*sinceFlag)(&options.Since), "since", sinceUsage)
-	shouldFollow := command.Flags().Bool("follow", false, "keep printing new changes until interrupted")
+	shouldFollow := command.Flags().Bool("follow", false, "keep printing changes, reads and denied writes")
+	omitsReads := command.Flags().Bool("changes-only", false, "with --follow, omit reads and denied writes")
 	cursorPath := command.Flags().String("cursor-file", "", "with --follow, save the position in `FILE` and continue from it")
 	command.AddCommand(newVerifyAuditCommand(), newAuditReadsCommand())
 	return newAuditStreamCommand(command, func(ctx context.Context, session *client.Session, stream *auditStream) error {
@@ -52,8 +56,8 @@ the oldest ones and --from-index did not ask for them. --timeout applies to each
 		case *shouldFollow && options.IsAnchored:
 			return newUsageError("--follow excludes --anchored")
 		case *shouldFollow:
-			follower := auditFollower{session: session, stream: stream, cursorPath: *cursorPath}
-			return follower.followChanges(command.Context(), options)
+			follower := auditFollower{session: session, stream: stream, cursorPath: *cursorPath, omitsReads: *omitsReads}
+			return follower.followLogs(command.Context(), options)
 		case *cursorPath != "":
 			return newUsageError("--cursor-file needs --follow")
 		}
@@ -173,8 +177,15 @@ func (s *auditStream) startTimeout(parent context.Context) (_ context.Context, s
 	}
 }
 
-func (s *auditStream) restartTimeout()            { s.timer.Reset(s.call.timeout) }
-func (s *auditStream) printLine(record any) error { return s.encoder.Encode(record) }
+func (s *auditStream) restartTimeout() { s.timer.Reset(s.call.timeout) }
+
+// printLine ends each write with a complete line, so that the output of a killed command can be continued.
+func (s *auditStream) printLine(record any) error {
+	if s.output.Available() < auditOutputBufferBytes/4 {
+		_ = s.output.Flush() // Encode returns the same error.
+	}
+	return s.encoder.Encode(record)
+}
 
 func (s *auditStream) Write(data []byte) (int, error) {
 	s.timer.Stop()

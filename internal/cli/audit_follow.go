@@ -1,12 +1,14 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"reflect"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -25,8 +27,16 @@ var errAuditGap = errors.New("no replica supplied the next entry")
 
 // auditCursor is the content of --cursor-file.
 type auditCursor struct {
-	Company   string `json:"company"`
-	LastIndex uint64 `json:"last_index"`
+	Company   string                 `json:"company"`
+	LastIndex uint64                 `json:"last_index"`
+	Reads     client.AuditReadCursor `json:"reads,omitzero"`
+}
+
+// auditReadRecord is a line from the read log.
+type auditReadRecord struct {
+	Company string `json:"company"`
+	Log     string `json:"log"`
+	*client.MergedAuditRead
 }
 
 // auditGapRecord is the line that stands for entries that a follower has skipped.
@@ -36,7 +46,7 @@ type auditGapRecord struct {
 	client.AuditGap
 }
 
-// auditFollower prints a company's changes as they happen, each at least once.
+// auditFollower prints a company's changes and reads as they happen, each at least once.
 type auditFollower struct {
 	session *client.Session
 	stream  *auditStream
@@ -45,17 +55,29 @@ type auditFollower struct {
 	cursor, savedCursor auditCursor
 	// gapStartTime is zero unless the entry after cursor is missing.
 	gapStartTime time.Time
+	omitsReads   bool
+	reads        *client.AuditReadFollower
+	// reportedFailures holds the replicas that failed at the previous poll of reads.
+	reportedFailures map[string]error
 }
 
-// followChanges returns nil once ctx has ended.
-func (f *auditFollower) followChanges(ctx context.Context, options client.AuditOptions) error {
-	if err := f.loadCursor(); err != nil {
+// followLogs returns nil once ctx has ended.
+func (f *auditFollower) followLogs(ctx context.Context, options client.AuditOptions) error {
+	if err := f.loadCursor(options); err != nil {
 		return err
 	}
+	f.reads = f.session.FollowAuditReads(ctx, f.cursor.Reads, func(read *client.MergedAuditRead) error {
+		return f.stream.printLine(&auditReadRecord{Company: f.cursor.Company, Log: "reads", MergedAuditRead: read})
+	})
+	err := f.pollLogs(ctx, options)
+	return cmp.Or(err, f.reads.FlushReads(), f.saveCursor())
+}
+
+func (f *auditFollower) pollLogs(ctx context.Context, options client.AuditOptions) error {
 	for hasFailed := false; ; {
 		err := f.printNewChanges(ctx, &options)
-		if saveErr := f.saveCursor(); saveErr != nil || ctx.Err() != nil {
-			return saveErr
+		if ctx.Err() != nil {
+			return nil
 		}
 		isTemporary := isTemporaryAuditError(err)
 		if err != nil && !isTemporary {
@@ -65,10 +87,33 @@ func (f *auditFollower) followChanges(ctx context.Context, options client.AuditO
 			fmt.Fprintf(f.stream.call.command.ErrOrStderr(), "Retrying after index %d: %q\n", f.cursor.LastIndex, err)
 		}
 		hasFailed = isTemporary
-		if !retry.SleepFor(ctx, auditPollInterval) {
+		hasBacklog, err := f.printNewReads(ctx)
+		if err := cmp.Or(err, f.saveCursor()); err != nil {
+			return err
+		}
+		if !hasBacklog && !retry.SleepFor(ctx, auditPollInterval) {
 			return nil
 		}
 	}
+}
+
+// printNewReads names a replica on standard error once per outage.
+func (f *auditFollower) printNewReads(ctx context.Context) (hasBacklog bool, err error) {
+	if f.omitsReads {
+		return false, nil
+	}
+	hasBacklog, err = f.reads.PollReads()
+	if ctx.Err() != nil {
+		return false, nil
+	}
+	failures := f.reads.GetFailures()
+	for company, failure := range failures {
+		if f.reportedFailures[company] == nil {
+			fmt.Fprintf(f.stream.call.command.ErrOrStderr(), "Retrying the read log of %s: %q\n", company, failure)
+		}
+	}
+	f.reportedFailures = failures
+	return hasBacklog, err
 }
 
 // printNewChanges uses options only until it has found the position to start from.
@@ -109,8 +154,11 @@ func (f *auditFollower) printGap(gap client.AuditGap) error {
 }
 
 // loadCursor creates a missing file, so that an unusable path fails before any output.
-func (f *auditFollower) loadCursor() error {
-	f.cursor = auditCursor{Company: f.session.GetCompany()}
+func (f *auditFollower) loadCursor(options client.AuditOptions) error {
+	f.cursor = auditCursor{Company: f.session.GetCompany(), Reads: client.AuditReadCursor{Since: options.Since}}
+	if options.Since.IsZero() && options.FromIndex+options.LastCount != 0 {
+		f.cursor.Reads.Since = time.Now()
+	}
 	if f.cursorPath == "" {
 		return nil
 	}
@@ -129,7 +177,10 @@ func (f *auditFollower) loadCursor() error {
 
 // saveCursor first flushes the output, and syncs it if it is a file, so that the cursor is never ahead of it.
 func (f *auditFollower) saveCursor() error {
-	if err := f.stream.output.Flush(); err != nil || f.cursorPath == "" || f.cursor == f.savedCursor {
+	if f.reads != nil {
+		f.cursor.Reads = f.reads.GetCursor()
+	}
+	if err := f.stream.output.Flush(); err != nil || f.cursorPath == "" || reflect.DeepEqual(f.cursor, f.savedCursor) {
 		return err
 	}
 	if output, isFile := f.stream.call.command.OutOrStdout().(*os.File); isFile {

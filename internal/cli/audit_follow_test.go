@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
 	"strings"
 	"testing"
@@ -12,13 +13,24 @@ import (
 
 func TestAuditFollowerSkipsEntriesOnlyAfterTimeout(t *testing.T) {
 	var output strings.Builder
-	follower := auditFollower{stream: &auditStream{encoder: json.NewEncoder(&output)}, cursor: auditCursor{Company: "org1"}}
+	stream := &auditStream{output: bufio.NewWriter(&output), encoder: json.NewEncoder(&output)}
+	follower := auditFollower{stream: stream, cursor: auditCursor{Company: "org1"}}
 	gap := client.AuditGap{FirstIndex: 3, LastIndex: 5}
 	require.ErrorIs(t, follower.printGap(gap), errAuditGap)
 	require.Empty(t, output.String())
 	follower.gapStartTime = follower.gapStartTime.Add(-auditGapTimeout)
 	require.NoError(t, follower.printGap(gap))
 	require.JSONEq(t, `{"company":"org1","action":"gap","first_index":3,"last_index":5}`, output.String())
+}
+
+func TestAuditStreamWritesOnlyCompleteLines(t *testing.T) {
+	var output strings.Builder
+	stream := &auditStream{output: bufio.NewWriterSize(&output, auditOutputBufferBytes)}
+	stream.encoder = json.NewEncoder(stream.output)
+	for output.Len() == 0 {
+		require.NoError(t, stream.printLine(strings.Repeat("a", 1000)))
+	}
+	require.True(t, strings.HasSuffix(output.String(), "\n"))
 }
 
 func TestAuditFollowerRetriesRefusalsForLoad(t *testing.T) {

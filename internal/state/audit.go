@@ -200,7 +200,10 @@ func (e *executor) describeGrant(grant *wire.Grant) string {
 // getKindName returns the name of the field that is set in a message's oneof "kind".
 func getKindName(message proto.Message) string {
 	reflection := message.ProtoReflect()
-	return string(reflection.WhichOneof(reflection.Descriptor().Oneofs().ByName("kind")).Name())
+	if field := reflection.WhichOneof(reflection.Descriptor().Oneofs().ByName("kind")); field != nil {
+		return string(field.Name())
+	}
+	return ""
 }
 
 // auditCommand records a membership command that had an effect, for every company.

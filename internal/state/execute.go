@@ -51,6 +51,8 @@ type Execution struct {
 	InstalledKeys []*wire.DataKeyHint
 	// AuditBatches holds the entries that the block appended to audit chains.
 	AuditBatches []audit.Batch
+	// DeniedWrites is for the replica's read log, and is no part of the state.
+	DeniedWrites []audit.DeniedWrite
 }
 
 // executor holds the working state of one block.
@@ -76,6 +78,7 @@ type executor struct {
 	installedKeys        []*wire.DataKeyHint
 	accounts             []*companyAccount
 	auditChains          []*auditChain
+	deniedWrites         []audit.DeniedWrite
 	expectedChainLength  int
 	checkpointRequesters []int
 	// These outlive the block, by different times.
@@ -206,7 +209,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	}
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
-	execution.InstalledKeys = e.installedKeys
+	execution.InstalledKeys, execution.DeniedWrites = e.installedKeys, e.deniedWrites
 	if execution.AuditBatches, execution.AccessScopes = auditBatches, e.accessScopes; e.hasAdmissionChanged {
 		execution.AccessScopes = []string{AllNamespaces}
 	}
@@ -286,6 +289,9 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 		e.auditCommand(body.MembershipCommand, result)
 	} else {
 		result = e.executeTransaction(body.Transaction)
+	}
+	if result.Code == wire.Code_CODE_DENIED {
+		e.addDeniedWrite(body, int(result.FailedOperationIndex))
 	}
 	result.IsRecorded, result.Sequence, result.Index = true, e.head.Sequence, e.requestIndex
 	encoded := e.resultBytes.encodeRecord(result)

@@ -355,8 +355,12 @@ type AuditFetch struct {
 	FirstIndex uint64 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	LastIndex  uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Read log: the frames of the first segment after after_segment that may reach since_ns.
-	AfterSegment  uint64 `protobuf:"varint,5,opt,name=after_segment,json=afterSegment,proto3" json:"after_segment,omitempty"`
-	SinceNs       int64  `protobuf:"varint,6,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	AfterSegment uint64 `protobuf:"varint,5,opt,name=after_segment,json=afterSegment,proto3" json:"after_segment,omitempty"`
+	SinceNs      int64  `protobuf:"varint,6,opt,name=since_ns,json=sinceNs,proto3" json:"since_ns,omitempty"`
+	// Read log, in place of after_segment: the frames after positions, oldest first. A stream without a position
+	// starts at the first segment that may reach since_ns.
+	IsFollowing   bool             `protobuf:"varint,7,opt,name=is_following,json=isFollowing,proto3" json:"is_following,omitempty"`
+	Positions     []*AuditPosition `protobuf:"bytes,8,rep,name=positions,proto3" json:"positions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +437,150 @@ func (x *AuditFetch) GetSinceNs() int64 {
 	return 0
 }
 
+func (x *AuditFetch) GetIsFollowing() bool {
+	if x != nil {
+		return x.IsFollowing
+	}
+	return false
+}
+
+func (x *AuditFetch) GetPositions() []*AuditPosition {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
+// AuditPosition is an offset in one of the streams of a company's read log at one replica.
+type AuditPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Segment       uint64                 `protobuf:"varint,2,opt,name=segment,proto3" json:"segment,omitempty"`
+	SegmentTimeNs uint64                 `protobuf:"varint,3,opt,name=segment_time_ns,json=segmentTimeNs,proto3" json:"segment_time_ns,omitempty"` // Tells the segments apart when a lost disk repeats their numbers.
+	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditPosition) Reset() {
+	*x = AuditPosition{}
+	mi := &file_heptad_v1_audit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditPosition) ProtoMessage() {}
+
+func (x *AuditPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_audit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditPosition.ProtoReflect.Descriptor instead.
+func (*AuditPosition) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AuditPosition) GetStream() string {
+	if x != nil {
+		return x.Stream
+	}
+	return ""
+}
+
+func (x *AuditPosition) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+func (x *AuditPosition) GetSegmentTimeNs() uint64 {
+	if x != nil {
+		return x.SegmentTimeNs
+	}
+	return 0
+}
+
+func (x *AuditPosition) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// FollowedFrame is a frame of the read log, with the position after it.
+type FollowedFrame struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Content       []byte                 `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`              // Compressed.
+	TimeNs        uint64                 `protobuf:"varint,2,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // No record in it is later.
+	End           *AuditPosition         `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowedFrame) Reset() {
+	*x = FollowedFrame{}
+	mi := &file_heptad_v1_audit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowedFrame) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowedFrame) ProtoMessage() {}
+
+func (x *FollowedFrame) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_audit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowedFrame.ProtoReflect.Descriptor instead.
+func (*FollowedFrame) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FollowedFrame) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *FollowedFrame) GetTimeNs() uint64 {
+	if x != nil {
+		return x.TimeNs
+	}
+	return 0
+}
+
+func (x *FollowedFrame) GetEnd() *AuditPosition {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // AuditPage is one replica's unverified answer to an AuditFetch.
 type AuditPage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -442,13 +590,16 @@ type AuditPage struct {
 	// Read log: the segment that holds frames, or 0 if there is none, and the newest segment.
 	Segment       uint64 `protobuf:"varint,3,opt,name=segment,proto3" json:"segment,omitempty"`
 	NewestSegment uint64 `protobuf:"varint,4,opt,name=newest_segment,json=newestSegment,proto3" json:"newest_segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With is_following, in place of all other fields.
+	FollowedFrames []*FollowedFrame `protobuf:"bytes,5,rep,name=followed_frames,json=followedFrames,proto3" json:"followed_frames,omitempty"`
+	HasMore        bool             `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_heptad_v1_audit_proto_msgTypes[5]
+	mi := &file_heptad_v1_audit_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +611,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_audit_proto_msgTypes[5]
+	mi := &file_heptad_v1_audit_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +624,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_audit_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditPage) GetFrames() [][]byte {
@@ -502,6 +653,20 @@ func (x *AuditPage) GetNewestSegment() uint64 {
 		return x.NewestSegment
 	}
 	return 0
+}
+
+func (x *AuditPage) GetFollowedFrames() []*FollowedFrame {
+	if x != nil {
+		return x.FollowedFrames
+	}
+	return nil
+}
+
+func (x *AuditPage) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 var File_heptad_v1_audit_proto protoreflect.FileDescriptor
@@ -535,7 +700,7 @@ const file_heptad_v1_audit_proto_rawDesc = "" +
 	"\tmin_index\x18\x01 \x01(\x04H\x00R\bminIndex\x12&\n" +
 	"\x0ebefore_time_ns\x18\x02 \x01(\x03H\x00R\fbeforeTimeNsB\n" +
 	"\n" +
-	"\bselector\"\xc6\x01\n" +
+	"\bselector\"\xa1\x02\n" +
 	"\n" +
 	"AuditFetch\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\x1e\n" +
@@ -545,12 +710,25 @@ const file_heptad_v1_audit_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rafter_segment\x18\x05 \x01(\x04R\fafterSegment\x12\x19\n" +
-	"\bsince_ns\x18\x06 \x01(\x03R\asinceNs\"\x87\x01\n" +
+	"\bsince_ns\x18\x06 \x01(\x03R\asinceNs\x12!\n" +
+	"\fis_following\x18\a \x01(\bR\visFollowing\x126\n" +
+	"\tpositions\x18\b \x03(\v2\x18.heptad.v1.AuditPositionR\tpositions\"\x81\x01\n" +
+	"\rAuditPosition\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x18\n" +
+	"\asegment\x18\x02 \x01(\x04R\asegment\x12&\n" +
+	"\x0fsegment_time_ns\x18\x03 \x01(\x04R\rsegmentTimeNs\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\"n\n" +
+	"\rFollowedFrame\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12\x17\n" +
+	"\atime_ns\x18\x02 \x01(\x04R\x06timeNs\x12*\n" +
+	"\x03end\x18\x03 \x01(\v2\x18.heptad.v1.AuditPositionR\x03end\"\xe5\x01\n" +
 	"\tAuditPage\x12\x16\n" +
 	"\x06frames\x18\x01 \x03(\fR\x06frames\x12!\n" +
 	"\foldest_index\x18\x02 \x01(\x04R\voldestIndex\x12\x18\n" +
 	"\asegment\x18\x03 \x01(\x04R\asegment\x12%\n" +
-	"\x0enewest_segment\x18\x04 \x01(\x04R\rnewestSegmentB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x0enewest_segment\x18\x04 \x01(\x04R\rnewestSegment\x12A\n" +
+	"\x0ffollowed_frames\x18\x05 \x03(\v2\x18.heptad.v1.FollowedFrameR\x0efollowedFrames\x12\x19\n" +
+	"\bhas_more\x18\x06 \x01(\bR\ahasMoreB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_audit_proto_rawDescOnce sync.Once
@@ -564,21 +742,26 @@ func file_heptad_v1_audit_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_audit_proto_rawDescData
 }
 
-var file_heptad_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_heptad_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_heptad_v1_audit_proto_goTypes = []any{
-	(*AuditEntry)(nil),  // 0: heptad.v1.AuditEntry
-	(*AuditAnchor)(nil), // 1: heptad.v1.AuditAnchor
-	(*AuditRun)(nil),    // 2: heptad.v1.AuditRun
-	(*AuditQuery)(nil),  // 3: heptad.v1.AuditQuery
-	(*AuditFetch)(nil),  // 4: heptad.v1.AuditFetch
-	(*AuditPage)(nil),   // 5: heptad.v1.AuditPage
+	(*AuditEntry)(nil),    // 0: heptad.v1.AuditEntry
+	(*AuditAnchor)(nil),   // 1: heptad.v1.AuditAnchor
+	(*AuditRun)(nil),      // 2: heptad.v1.AuditRun
+	(*AuditQuery)(nil),    // 3: heptad.v1.AuditQuery
+	(*AuditFetch)(nil),    // 4: heptad.v1.AuditFetch
+	(*AuditPosition)(nil), // 5: heptad.v1.AuditPosition
+	(*FollowedFrame)(nil), // 6: heptad.v1.FollowedFrame
+	(*AuditPage)(nil),     // 7: heptad.v1.AuditPage
 }
 var file_heptad_v1_audit_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	5, // 0: heptad.v1.AuditFetch.positions:type_name -> heptad.v1.AuditPosition
+	5, // 1: heptad.v1.FollowedFrame.end:type_name -> heptad.v1.AuditPosition
+	6, // 2: heptad.v1.AuditPage.followed_frames:type_name -> heptad.v1.FollowedFrame
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_audit_proto_init() }
@@ -596,7 +779,7 @@ func file_heptad_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_audit_proto_rawDesc), len(file_heptad_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -184,6 +184,8 @@ type Effects struct {
 	SignedBlocks []*SignedBlock
 	// AuditBatches are stored before any checkpoint job of these or later effects runs.
 	AuditBatches []audit.Batch
+	// DeniedWrites omits the blocks that a start replays from the WAL.
+	DeniedWrites []audit.DeniedWrite
 	// RefusedRequests were not queued, because a queue is full or the replica is not ready.
 	RefusedRequests []*operation.Request
 	// HasReadStateChanged reports that held reads may now be answerable, and that

@@ -111,6 +111,7 @@ func (n *Node) finishBatch(batch []executedBlock) {
 			n.reporter.activityTime = n.clock.Now
 		}
 		n.effects.AuditBatches = append(n.effects.AuditBatches, executed.AuditBatches...)
+		n.effects.DeniedWrites = append(n.effects.DeniedWrites, executed.DeniedWrites...)
 		if executed.Checkpoint != nil {
 			n.checkpoints.pending = append(n.checkpoints.pending, executed.Checkpoint)
 			n.backups.recordRequests(executed.CheckpointRequesters, executed.Head.Sequence)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/crlib/crbytes"
 
@@ -25,18 +26,30 @@ const (
 	KindList
 	KindChanges
 	KindDataKey
+	// KindWrite is a denied write.
+	KindWrite
 	kindCount
 )
 
-var kindNames = [kindCount]string{"gap", "restart", "get", "multi_get", "metadata", "list", "changes", "data_key"}
+var kindNames = [kindCount]string{
+	"gap", "restart", "get", "multi_get", "metadata", "list", "changes", "data_key", "write",
+}
 
 func (k ReadKind) String() string { return kindNames[k] }
 
+// IsMarker reports whether a record describes the log itself.
+func (k ReadKind) IsMarker() bool { return k == KindGap || k == KindRestart }
+
 const (
 	rejectedFlag = 0x80
+	repeatFlag   = 0x40
 	maxTimeMs    = math.MaxInt64 / 1_000_000
 	// MaxNameBytes bounds a record's reader and its target.
 	MaxNameBytes = wire.MaxKeyBytes
+	// RepeatInterval divides a replica's clock into the intervals whose repeated reads share a record.
+	RepeatInterval = 10 * time.Second
+	// MaxStreamCount bounds the streams of one company's read log at one replica.
+	MaxStreamCount = 64
 )
 
 var errMalformedRead = errors.New("malformed read record")
@@ -49,6 +62,34 @@ type Read struct {
 	// Number is the requested version, or 0 for the current one.
 	Number         uint64
 	Reader, Target []byte
+	// Operation is only in a KindWrite, and is an action of the change log.
+	Operation []byte
+	// RepeatCount, if not 0, is the number of reads that the record stands for. TimeMs is that of the last.
+	RepeatCount uint64
+}
+
+// DeniedWrite is an ordered write whose signer lacked a permission.
+type DeniedWrite struct {
+	TimeNs int64
+	// Member is the index of the company of Actor.
+	Member                   int
+	Actor, Operation, Target string
+}
+
+func (r *Read) encodeKind() byte {
+	if r.IsRejected {
+		return byte(r.Kind) | rejectedFlag
+	}
+	return byte(r.Kind)
+}
+
+// AppendKey appends bytes that are equal for the records that differ only in TimeMs and RepeatCount.
+func (r *Read) AppendKey(key []byte) []byte {
+	key = binary.AppendUvarint(append(key, r.encodeKind()), r.Number)
+	for _, name := range [...][]byte{r.Reader, r.Target, r.Operation} {
+		key = append(binary.AppendUvarint(key, uint64(len(name))), name...)
+	}
+	return key
 }
 
 // ReadEncoder encodes the records of one frame, each as its difference from the previous one.
@@ -59,14 +100,20 @@ type ReadEncoder struct {
 
 // Append encodes a record whose names have at most MaxNameBytes, and does not retain them.
 func (e *ReadEncoder) Append(read *Read) {
-	header := byte(read.Kind)
-	if read.IsRejected {
-		header |= rejectedFlag
+	header := read.encodeKind()
+	if read.RepeatCount != 0 {
+		header |= repeatFlag
 	}
 	e.Output = binary.AppendUvarint(binary.AppendVarint(append(e.Output, header), read.TimeMs-e.previous.TimeMs), read.Number)
 	e.previous.TimeMs = read.TimeMs
 	e.appendName(&e.previous.Reader, read.Reader)
 	e.appendName(&e.previous.Target, read.Target)
+	if read.Kind == KindWrite {
+		e.appendName(new([]byte), read.Operation)
+	}
+	if read.RepeatCount != 0 {
+		e.Output = binary.AppendUvarint(e.Output, read.RepeatCount)
+	}
 }
 
 func (e *ReadEncoder) appendName(previous *[]byte, name []byte) {
@@ -100,12 +147,20 @@ func DecodeReads(content []byte, visit func(read *Read)) error {
 		return name
 	}
 	for read := (Read{}); len(content) > 0; {
-		read.Kind, read.IsRejected = ReadKind(content[0]&^rejectedFlag), content[0]&rejectedFlag != 0
+		header := content[0]
+		read.Kind, read.IsRejected = ReadKind(header&^(rejectedFlag|repeatFlag)), header&rejectedFlag != 0
 		elapsedMs, length := binary.Varint(content[1:])
 		content = content[1+max(length, 0):]
 		read.TimeMs, read.Number = read.TimeMs+elapsedMs, takeNumber()
 		read.Reader = takeName(read.Reader)
 		read.Target = takeName(read.Target)
+		read.Operation, read.RepeatCount = read.Operation[:0], 0
+		if read.Kind == KindWrite {
+			read.Operation = takeName(read.Operation)
+		}
+		if header&repeatFlag != 0 {
+			read.RepeatCount = takeNumber()
+		}
 		if !isValid || length <= 0 || read.Kind >= kindCount || read.TimeMs < 0 || read.TimeMs > maxTimeMs {
 			return errMalformedRead
 		}

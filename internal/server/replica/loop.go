@@ -53,6 +53,7 @@ func (r *replica) runNodeLoop(ctx context.Context) error {
 func (r *replica) applyEffects(effects *node.Effects) {
 	r.walWriter.submit(effects)
 	r.audit.RecordChanges(effects.AuditBatches)
+	r.audit.RecordDeniedWrites(effects.DeniedWrites)
 	for _, job := range effects.Jobs {
 		r.lanes[job.Lane].push(job)
 	}

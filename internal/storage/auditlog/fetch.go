@@ -20,14 +20,17 @@ const (
 	maxReadDisorder = time.Minute
 )
 
-// Fetch returns frames of a company's log, which includes all that was recorded before the call. It
-// reads the disk on the caller's goroutine.
+// Fetch returns frames of a company's log, which includes all that was recorded before the call, except
+// for a follower the current interval's repeated reads. It reads the disk on the caller's goroutine.
 func (r *Recorder) Fetch(ctx context.Context, company string, request *wire.AuditFetch) (*wire.AuditPage, error) {
 	log, encode := r.changeLog, r.encodeChanges
 	if request.IsReadLog {
 		log, encode = r.readLog, func() { r.encodeReadsAndMarker(company) }
 	}
 	encode()
+	if request.IsReadLog && !request.IsFollowing && request.AfterSegment == 0 {
+		r.encodeRepeats(company)
+	}
 	if err := log.waitForQueue(ctx, false); err != nil {
 		return nil, err
 	}
@@ -36,6 +39,9 @@ func (r *Recorder) Fetch(ctx context.Context, company string, request *wire.Audi
 		return fetchChanges(files.ListSegments(company), request, func(segment Segment) ([]Frame, error) {
 			return readListedFrames(files, company, segment)
 		})
+	}
+	if request.IsFollowing {
+		return followReads(files, company, request)
 	}
 	page, err := fetchReads(files, company, request)
 	if err == nil {
@@ -106,11 +112,15 @@ func fetchChanges(segments []Segment, request *wire.AuditFetch, readFrames frame
 	return page, nil
 }
 
+// endsBefore reports whether all reads of a segment precede sinceNs. nextFirstKey is 0 if it has no successor.
+func endsBefore(nextFirstKey, sinceNs uint64) bool {
+	return nextFirstKey != 0 && nextFirstKey+uint64(maxReadDisorder) < sinceNs
+}
+
 func fetchReads(files *Segments, company string, request *wire.AuditFetch) (*wire.AuditPage, error) {
 	segments, sinceNs := files.listCompanySegments(company), uint64(max(request.SinceNs, 0))
 	for _, segment := range segments {
-		isTooOld := segment.nextFirstKey != 0 && segment.nextFirstKey+uint64(maxReadDisorder) < sinceNs
-		if segment.Serial <= request.AfterSegment || isTooOld {
+		if segment.Serial <= request.AfterSegment || endsBefore(segment.nextFirstKey, sinceNs) {
 			continue
 		}
 		frames, err := readListedFrames(files, segment.streamName, segment.Segment)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -65,12 +64,11 @@ func TestDeletionAfterExportRaisesNoAlarm(t *testing.T) {
 	require.Empty(t, recorder.ListAlarms())
 }
 
-// Known issue: each read has a record of its own.
 func TestRepeatedReadsAreAggregated(t *testing.T) {
-	recorder := startSmallRecorder(t)
+	recorder, now := startSmallRecorder(t), time.Now()
 	for range 100 {
-		recorder.RecordRead(time.Now(), testReader, buildGet("org1/default/key"), &wire.ReadAnswer{})
+		recorder.RecordRead(now, testReader, buildGet("org1/default/key"), &wire.ReadAnswer{})
 	}
 	reads, _ := listReads(t, recorder)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, len(reads), 10) })
+	require.Equal(t, []string{"restart  0", "get org1/default/key 0", "get org1/default/key 0 x99"}, reads)
 }

@@ -26,11 +26,11 @@ const (
 type bufferedRead struct {
 	timeMs int64
 	number uint64
-	// The reader's ID and the target follow those of the previous record in readBuffer.names.
-	readerLength, targetLength uint16
-	member                     uint16
-	kind                       audit.ReadKind
-	isRejected                 bool
+	// The reader's ID, the target and the operation follow those of the previous record in readBuffer.names.
+	readerLength, targetLength, operationLength uint16
+	member                                      uint16
+	kind                                        audit.ReadKind
+	isRejected                                  bool
 }
 
 type readBuffer struct {
@@ -76,25 +76,42 @@ func (r *Recorder) RecordRead(now time.Time, reader *membership.Identity, query 
 		record.kind, target = audit.KindChanges, kind.Changes.GetKeyOrPrefix()
 	case *wire.Query_Wraps:
 		record.kind, record.number, target = audit.KindDataKey, kind.Wraps.GetDataKeyVersion(), kind.Wraps.GetNamespace()
+	case *wire.Query_DataKeyStatus: // A client sends no put after its key check was rejected.
+		if key := kind.DataKeyStatus.GetKey(); record.isRejected && key != "" {
+			record.kind = audit.KindWrite
+			r.bufferRead(record, reader.ID, key, "put")
+		}
+		return
 	case *wire.Query_MultiGet:
 		gets := kind.MultiGet.GetGets()
 		for index, get := range gets[:min(len(gets), wire.MaxMultiGetCount)] {
 			record.kind, record.number = audit.KindMultiGet, get.GetVersion()
 			record.isRejected = index/8 < len(rejections) && rejections[index/8]>>(index%8)&1 != 0
-			r.bufferRead(record, reader.ID, get.GetKey())
+			r.bufferRead(record, reader.ID, get.GetKey(), "")
 		}
 		return
 	default:
 		return
 	}
-	r.bufferRead(record, reader.ID, target)
+	r.bufferRead(record, reader.ID, target, "")
+}
+
+// RecordDeniedWrites takes node.Effects.DeniedWrites.
+func (r *Recorder) RecordDeniedWrites(writes []audit.DeniedWrite) {
+	for _, write := range writes {
+		timeMs := time.Unix(0, write.TimeNs).UnixMilli()
+		record := bufferedRead{member: uint16(write.Member), timeMs: timeMs, kind: audit.KindWrite, isRejected: true}
+		r.bufferRead(record, write.Actor, write.Target, write.Operation)
+	}
 }
 
 // bufferRead takes the first shard that is free and has space. It waits for a lock only after one
 // round without success.
-func (r *Recorder) bufferRead(record bufferedRead, reader, target string) {
+func (r *Recorder) bufferRead(record bufferedRead, reader, target, operation string) {
 	reader, target = reader[:min(len(reader), audit.MaxNameBytes)], target[:min(len(target), audit.MaxNameBytes)]
 	record.readerLength, record.targetLength = uint16(len(reader)), uint16(len(target))
+	record.operationLength = uint16(len(operation))
+	nameBytes := len(reader) + len(target) + len(operation)
 	firstIndex := rand.Uint32()
 	for attempt := range uint32(2 * readShardCount) {
 		shard := &r.reads.shards[(firstIndex+attempt)%readShardCount]
@@ -103,11 +120,11 @@ func (r *Recorder) bufferRead(record bufferedRead, reader, target string) {
 		} else if !shard.mutex.TryLock() {
 			continue
 		}
-		if len(shard.records) == maxShardRecordCount || len(shard.names)+len(reader)+len(target) > maxShardNameBytes {
+		if len(shard.records) == maxShardRecordCount || len(shard.names)+nameBytes > maxShardNameBytes {
 			shard.mutex.Unlock()
 			continue
 		}
-		shard.names = append(append(shard.names, reader...), target...)
+		shard.names = append(append(append(shard.names, reader...), target...), operation...)
 		shard.records = append(shard.records, record)
 		isHalfFull := len(shard.records) >= maxShardRecordCount/2 || len(shard.names) >= maxShardNameBytes/2
 		shard.mutex.Unlock()
@@ -131,6 +148,8 @@ type readStream struct {
 	restartMarker *audit.Read
 	// partitions holds the streams of the company's denied and excess records.
 	partitions map[partition]*readStream
+	// repeats holds the unstored repeated reads by the company's identities, by interval and Read.AppendKey.
+	repeats map[string]*audit.Read
 }
 
 func (s *readStream) getPartition(selected partition) *readStream {
@@ -174,6 +193,11 @@ func (r *Recorder) encodeReads() {
 		r.encodeBuffer(buffer)
 		buffer.records, buffer.names = buffer.records[:0], buffer.names[:0]
 	}
+	r.endRepeatInterval(time.Now().UnixMilli())
+	r.queueReadFrames()
+}
+
+func (r *Recorder) queueReadFrames() {
 	for _, stream := range r.readStreams {
 		r.queueReadFrame(stream)
 		for _, partitionStream := range stream.partitions {
@@ -205,8 +229,6 @@ func (r *Recorder) addReadStreams() {
 	}
 }
 
-// encodeBuffer gives each record to the reader's company and, unless the read was rejected, to the
-// owner. Otherwise any identity could displace an owner's history.
 func (r *Recorder) encodeBuffer(buffer *readBuffer) {
 	var read audit.Read
 	names := buffer.names
@@ -215,20 +237,30 @@ func (r *Recorder) encodeBuffer(buffer *readBuffer) {
 		read.Kind, read.IsRejected, read.TimeMs, read.Number = record.kind, record.isRejected, record.timeMs, record.number
 		read.Reader, names = names[:record.readerLength], names[record.readerLength:]
 		read.Target, names = names[:record.targetLength], names[record.targetLength:]
+		read.Operation, names = names[:record.operationLength], names[record.operationLength:]
 		if index%yieldIntervalRecordCount == yieldIntervalRecordCount-1 {
 			runtime.Gosched()
 		}
 		if int(record.member) >= len(r.readStreams) {
 			r.addReadStreams()
 		}
-		own, selected := r.readStreams[record.member], r.allowances.chargeRead(&read)
-		r.appendToStream(own.getPartition(selected), &read)
-		if read.IsRejected || own.ownsTarget(read.Target) {
-			continue
+		if own := r.readStreams[record.member]; !r.countRepeat(own, &read) {
+			r.storeRead(own, &read)
 		}
-		if owner := slices.IndexFunc(r.readStreams, func(stream *readStream) bool { return stream.ownsTarget(read.Target) }); owner >= 0 {
-			r.appendToStream(r.readStreams[owner].getPartition(selected), &read)
-		}
+	}
+}
+
+// storeRead gives a record to the reader's company and, unless the read was rejected, to the
+// owner. Otherwise any identity could displace an owner's history.
+func (r *Recorder) storeRead(own *readStream, read *audit.Read) {
+	selected := r.allowances.chargeRead(read)
+	r.appendToStream(own.getPartition(selected), read)
+	if read.IsRejected || own.ownsTarget(read.Target) {
+		return
+	}
+	owner := slices.IndexFunc(r.readStreams, func(stream *readStream) bool { return stream.ownsTarget(read.Target) })
+	if owner >= 0 {
+		r.appendToStream(r.readStreams[owner].getPartition(selected), read)
 	}
 }
 
@@ -254,6 +286,9 @@ func (s *readStream) appendRead(read *audit.Read) {
 		}
 	}
 	frame.FirstKey, frame.LastKey = min(frame.FirstKey, timeNs), max(frame.LastKey, timeNs)
+	if read.RepeatCount != 0 { // A follower aligns the replicas' frames by LastKey.
+		frame.LastKey = max(frame.LastKey, uint64(time.Now().UnixNano()))
+	}
 	s.encoder.Append(read)
 }
 

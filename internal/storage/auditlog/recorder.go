@@ -59,6 +59,7 @@ type Recorder struct {
 	encoderMutex sync.Mutex
 	readStreams  []*readStream
 	allowances   readerAllowances
+	repeatFilter repeatFilter
 	runs         map[string]*openRun
 	encodedRun   []byte
 }
@@ -72,6 +73,7 @@ func NewRecorder(options Options) *Recorder {
 		readLog:              newWriter(options, readLogName, cmp.Or(options.ReadLogBytes, defaultLogBytes)),
 		hasHalfFullReadShard: make(chan struct{}, 1),
 		allowances:           newReaderAllowances(cmp.Or(options.ReadLogBytes, defaultLogBytes)),
+		repeatFilter:         newRepeatFilter(),
 		runs:                 map[string]*openRun{},
 	}
 	recorder.backlog = newChangeBacklog(options)
@@ -91,6 +93,7 @@ func (r *Recorder) Start() (stop func()) {
 		r.encodeChanges()
 		_ = r.changeLog.waitForQueue(ctx, true) // The next process executes the blocks of unsynced entries again.
 		r.encodeReads()
+		r.encodeRepeats("")
 		_ = r.readLog.waitForQueue(ctx, true) // The next process marks its restart in any case.
 		cancel()
 		stopped := make(chan struct{})

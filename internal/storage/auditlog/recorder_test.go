@@ -38,17 +38,25 @@ func listReads(t testing.TB, recorder *Recorder) (reads []string, byteCount int)
 			return reads, byteCount
 		}
 		for _, frame := range page.Frames {
-			content, err := audit.DecompressFrame(frame)
-			require.NoError(t, err)
-			require.NoError(t, audit.DecodeReads(content, func(read *audit.Read) {
-				reads = append(reads, fmt.Sprintf("%s %s %d", read.Kind, read.Target, read.Number))
-			}))
-			for length := range min(len(content), 200) {
-				_ = audit.DecodeReads(content[:length], func(*audit.Read) {}) // A truncated frame must not panic.
-			}
+			reads = append(reads, describeReads(t, frame)...)
 			byteCount += len(frame)
 		}
 	}
+}
+
+func describeReads(t testing.TB, frame []byte) (reads []string) {
+	content, err := audit.DecompressFrame(frame)
+	require.NoError(t, err)
+	require.NoError(t, audit.DecodeReads(content, func(read *audit.Read) {
+		reads = append(reads, fmt.Sprintf("%s %s %d", read.Kind, read.Target, read.Number))
+		if read.RepeatCount != 0 {
+			reads[len(reads)-1] += fmt.Sprint(" x", read.RepeatCount)
+		}
+	}))
+	for length := range min(len(content), 200) {
+		_ = audit.DecodeReads(content[:length], func(*audit.Read) {}) // A truncated frame must not panic.
+	}
+	return reads
 }
 
 func TestFailedWriteLeavesGapMarker(t *testing.T) {
@@ -91,8 +99,9 @@ func TestFullBuffersDropReadsWithoutAllocation(t *testing.T) {
 	}
 	defer recorder.Start()()
 	reads, _ := listReads(t, recorder)
-	require.Len(t, reads, capacity+2)
-	require.Equal(t, fmt.Sprint("gap  ", droppedCount), reads[1])
+	const read = "get org1/default/key 0"
+	expected := []string{"restart  0", fmt.Sprint("gap  ", droppedCount), read, fmt.Sprint(read, " x", capacity-1)}
+	require.Equal(t, expected, reads)
 }
 
 // BenchmarkRecordRead has seven companies, and keys of 32 to 80 mostly random bytes with a Zipf distribution.

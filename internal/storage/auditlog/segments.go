@@ -47,6 +47,8 @@ type segmentStream struct {
 	submittedBytes int64
 	// lastKey is the LastKey of the last frame that this process has appended.
 	lastKey uint64
+	// lastDeleted is the last segment that this process has deleted.
+	lastDeleted Segment
 }
 
 // Segments is a directory of segment files within a byte budget. One goroutine calls Append, Sync
@@ -180,7 +182,9 @@ func (s *Segments) deleteOldestSegment() error {
 }
 
 func (s *Segments) deleteFirstSegment(stream *segmentStream) error {
+	s.mutex.Lock() // A fetch sets exportedBytes.
 	oldest := stream.segments[0]
+	s.mutex.Unlock()
 	if len(stream.segments) == 1 {
 		_ = stream.closeFile() // The file is deleted next.
 	}
@@ -188,7 +192,7 @@ func (s *Segments) deleteFirstSegment(stream *segmentStream) error {
 		return err
 	}
 	s.mutex.Lock()
-	stream.segments = stream.segments[1:]
+	stream.segments, stream.lastDeleted = stream.segments[1:], oldest
 	s.mutex.Unlock()
 	stream.byteCount, s.byteCount = stream.byteCount-oldest.byteCount, s.byteCount-oldest.byteCount
 	return nil
@@ -284,12 +288,22 @@ func (s *Segments) hasDeletedBefore(highSerial uint64) bool {
 func (s *Segments) ReadFrames(company string, segment Segment) (frames []Frame, err error) {
 	data, err := diskfile.ReadFile(s.fileSystem, s.buildPath(company, segment))
 	for err == nil {
-		payload, length, decodeErr := diskfile.DecodeEnvelope(auditMagic, data)
-		if decodeErr != nil || len(payload) < auditKeyRangeBytes {
+		frame, length := decodeFrame(data)
+		if length == 0 {
 			break
 		}
-		frames = append(frames, Frame{binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:]), payload[auditKeyRangeBytes:]})
-		data = data[length:]
+		frames, data = append(frames, frame), data[length:]
 	}
 	return frames, err
+}
+
+// decodeFrame returns the length 0 unless data starts with a complete and undamaged frame.
+func decodeFrame(data []byte) (frame Frame, length int) {
+	payload, length, err := diskfile.DecodeEnvelope(auditMagic, data)
+	if err != nil || len(payload) < auditKeyRangeBytes {
+		return frame, 0
+	}
+	frame.FirstKey, frame.LastKey = binary.LittleEndian.Uint64(payload), binary.LittleEndian.Uint64(payload[8:])
+	frame.Content = payload[auditKeyRangeBytes:]
+	return frame, length
 }

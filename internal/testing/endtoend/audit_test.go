@@ -224,7 +224,10 @@ func requireReadRecords(t *testing.T, cluster *Cluster, granteeID string) {
 	for _, member := range []int{0, 1} {
 		replicas := map[string]bool{}
 		for _, read := range listReads(member) {
-			require.Equal(t, client.AuditRead{Replica: read.Replica, Time: read.Time, Action: "get", Reader: granteeID, Target: "org1/default/a&b"}, read)
+			require.Equal(t, client.AuditRead{
+				Replica: read.Replica, Time: read.Time, Count: max(read.Count, 1),
+				Action: "get", Reader: granteeID, Target: "org1/default/a&b",
+			}, read)
 			replicas[read.Replica] = true
 		}
 		require.GreaterOrEqual(t, len(replicas), cluster.Genesis.Epoch.GetQuorumSize())

@@ -29,6 +29,9 @@ var prometheusBinary = flag.String("prometheus", "", "path of the Prometheus ser
 
 const testKey = "org1/default/key"
 
+// startMutex keeps the clusters from competing for the CPU while they start.
+var startMutex sync.Mutex
+
 type fixture struct {
 	*endtoend.Cluster
 	t       *testing.T
@@ -46,6 +49,8 @@ func startFixture(t *testing.T, options endtoend.Options) *fixture {
 		t.Skip("run `make test-alerts`")
 	}
 	t.Parallel()
+	startMutex.Lock()
+	defer startMutex.Unlock()
 	f := &fixture{Cluster: endtoend.StartCluster(t, options), t: t, firedAlerts: map[string]bool{}}
 	company := f.Companies[0]
 	f.targets = map[string]string{"heptad-replica": company.MetricsAddress, "heptad-issuer": company.IssuerMetricsAddress}
@@ -106,6 +111,7 @@ func (f *fixture) startRotator(script string) {
 		Command: []string{"sh", "-c", script},
 	}}}
 	settings.MetricsAddress = address
+	f.RequireCommand(0, "namespace", "create", "org1/admin")
 	endtoend.PutValue(f.t, f.session, "org1/admin/provider", []byte("value"))
 	require.NoError(f.t, config.Save(configPath, settings))
 	f.startProcess("heptad", "rotator", "--config", configPath)
