@@ -109,7 +109,8 @@ func TestFaultyReplicasNeitherHideNorDelayReads(t *testing.T) {
 				return delayPage(ctx, test.delay, test.page.CloneVT())
 			}
 			follower := f.newFollower(AuditReadCursor{})
-			for hasBacklog, err := true, error(nil); hasBacklog; {
+			for hasBacklog := true; hasBacklog; {
+				var err error
 				hasBacklog, err = follower.PollReads()
 				require.NoError(t, err)
 				require.Less(t, time.Since(startTime), backlogReadCount*backlogReadInterval/2, name)
@@ -126,7 +127,8 @@ func TestRestartedReadFollowerMissesNoRecord(t *testing.T) {
 	for _, isCrash := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			f, savedCursor := newFollowFixture(t), []byte("{}")
-			for hasBacklog, err := true, error(nil); hasBacklog; {
+			for hasBacklog := true; hasBacklog; {
+				var err error
 				var cursor AuditReadCursor
 				require.NoError(t, json.Unmarshal(savedCursor, &cursor))
 				follower := f.newFollower(cursor)

@@ -50,17 +50,23 @@ and "replica_count" is the number that recorded each.`,
 	omitsReads := command.Flags().Bool("changes-only", false, "with --follow, omit reads and denied writes")
 	cursorPath := command.Flags().String("cursor-file", "", "with --follow, save the position in `FILE` and continue from it")
 	command.AddCommand(newVerifyAuditCommand(), newAuditReadsCommand())
-	return newAuditStreamCommand(command, func(ctx context.Context, session *client.Session, stream *auditStream) error {
-		options.OnPage = stream.restartTimeout
+	return newClientCommand(command, func(call *invocation) error {
 		switch {
 		case *shouldFollow && options.IsAnchored:
 			return newUsageError("--follow excludes --anchored")
 		case *shouldFollow:
-			follower := auditFollower{session: session, stream: stream, cursorPath: *cursorPath, omitsReads: *omitsReads}
-			return follower.followLogs(command.Context(), options)
+			follower := auditFollower{options: options, cursorPath: *cursorPath, omitsReads: *omitsReads}
+			return call.runLongSession(command.Context(), follower.followLogs)
 		case *cursorPath != "":
 			return newUsageError("--cursor-file needs --follow")
 		}
+		return call.runSession(buildChangeLister(command, options).runOnStream)
+	})
+}
+
+func buildChangeLister(command *cobra.Command, options client.AuditOptions) auditAction {
+	return func(ctx context.Context, session *client.Session, stream *auditStream) error {
+		options.OnPage = stream.restartTimeout
 		summary, err := session.ListAudit(ctx, options, func(entry client.AuditEntry) error { return stream.printLine(&entry) })
 		if err != nil || len(summary.Gaps) == 0 {
 			return err
@@ -75,7 +81,7 @@ and "replica_count" is the number that recorded each.`,
 		}
 		return addHint(fmt.Errorf("no replica supplied entries %s", formatGaps(summary.Gaps)),
 			"The printed entries are verified. Check `heptad status` for alarms and unreachable replicas.")
-	})
+	}
 }
 
 func newVerifyAuditCommand() *cobra.Command {
@@ -153,17 +159,26 @@ type auditStream struct {
 	encoder *json.Encoder
 }
 
-func newAuditStreamCommand(command *cobra.Command, run func(ctx context.Context, session *client.Session, stream *auditStream) error) *cobra.Command {
-	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
-		stream := &auditStream{call: call}
-		ctx, stopTimeout := stream.startTimeout(command.Context())
-		defer stopTimeout()
-		stream.output = bufio.NewWriterSize(stream, auditOutputBufferBytes)
-		stream.encoder = json.NewEncoder(stream.output)
-		stream.encoder.SetEscapeHTML(false)
-		err := run(ctx, session, stream)
-		return errors.Join(err, stream.output.Flush())
-	})
+type auditAction func(ctx context.Context, session *client.Session, stream *auditStream) error
+
+func newAuditStream(call *invocation) *auditStream {
+	stream := &auditStream{call: call}
+	stream.output = bufio.NewWriterSize(stream, auditOutputBufferBytes)
+	stream.encoder = json.NewEncoder(stream.output)
+	stream.encoder.SetEscapeHTML(false)
+	return stream
+}
+
+func newAuditStreamCommand(command *cobra.Command, action auditAction) *cobra.Command {
+	return newSessionCommand(command, action.runOnStream)
+}
+
+func (a auditAction) runOnStream(_ context.Context, session *client.Session, call *invocation) error {
+	stream := newAuditStream(call)
+	ctx, stopTimeout := stream.startTimeout(call.command.Context())
+	defer stopTimeout()
+	err := a(ctx, session, stream)
+	return errors.Join(err, stream.output.Flush())
 }
 
 // startTimeout returns a context that ends with the stream's timeout.

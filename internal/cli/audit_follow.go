@@ -27,9 +27,11 @@ var errAuditGap = errors.New("no replica supplied the next entry")
 
 // auditCursor is the content of --cursor-file.
 type auditCursor struct {
-	Company   string                 `json:"company"`
-	LastIndex uint64                 `json:"last_index"`
-	Reads     client.AuditReadCursor `json:"reads,omitzero"`
+	Company   string `json:"company"`
+	LastIndex uint64 `json:"last_index"`
+	// Since is --since of the first start.
+	Since time.Time              `json:"since,omitzero"`
+	Reads client.AuditReadCursor `json:"reads,omitzero"`
 }
 
 // auditReadRecord is a line from the read log.
@@ -50,6 +52,8 @@ type auditGapRecord struct {
 type auditFollower struct {
 	session *client.Session
 	stream  *auditStream
+	// options select the first entry.
+	options client.AuditOptions
 	// cursorPath is empty if the position is not saved.
 	cursorPath          string
 	cursor, savedCursor auditCursor
@@ -61,21 +65,23 @@ type auditFollower struct {
 	reportedFailures map[string]error
 }
 
-// followLogs returns nil once ctx has ended.
-func (f *auditFollower) followLogs(ctx context.Context, options client.AuditOptions) error {
-	if err := f.loadCursor(options); err != nil {
+// followLogs returns nil once ctx has ended. After a restore it is called again, with a session of the new cluster.
+func (f *auditFollower) followLogs(ctx context.Context, session *client.Session, call *invocation) error {
+	f.session, f.stream = session, newAuditStream(call)
+	f.options.OnPage = f.stream.restartTimeout
+	if err := f.loadCursor(f.session.GetCompany()); err != nil {
 		return err
 	}
 	f.reads = f.session.FollowAuditReads(ctx, f.cursor.Reads, func(read *client.MergedAuditRead) error {
 		return f.stream.printLine(&auditReadRecord{Company: f.cursor.Company, Log: "reads", MergedAuditRead: read})
 	})
-	err := f.pollLogs(ctx, options)
+	err := f.pollLogs(ctx)
 	return cmp.Or(err, f.reads.FlushReads(), f.saveCursor())
 }
 
-func (f *auditFollower) pollLogs(ctx context.Context, options client.AuditOptions) error {
+func (f *auditFollower) pollLogs(ctx context.Context) error {
 	for hasFailed := false; ; {
-		err := f.printNewChanges(ctx, &options)
+		err := f.printNewChanges(ctx)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -116,15 +122,14 @@ func (f *auditFollower) printNewReads(ctx context.Context) (hasBacklog bool, err
 	return hasBacklog, err
 }
 
-// printNewChanges uses options only until it has found the position to start from.
-func (f *auditFollower) printNewChanges(ctx context.Context, options *client.AuditOptions) error {
+func (f *auditFollower) printNewChanges(ctx context.Context) error {
 	ctx, stopTimeout := f.stream.startTimeout(ctx)
 	defer stopTimeout()
 	if f.cursor.LastIndex != 0 {
-		*options = client.AuditOptions{FromIndex: f.cursor.LastIndex + 1, OnPage: options.OnPage}
+		f.options = client.AuditOptions{FromIndex: f.cursor.LastIndex + 1, OnPage: f.options.OnPage}
 	}
-	nextIndex := options.FromIndex
-	_, err := f.session.ListAudit(ctx, *options, func(entry client.AuditEntry) error {
+	nextIndex := f.options.FromIndex
+	_, err := f.session.ListAudit(ctx, f.options, func(entry client.AuditEntry) error {
 		if nextIndex != 0 && entry.Index > nextIndex {
 			if err := f.printGap(client.AuditGap{FirstIndex: nextIndex, LastIndex: entry.Index - 1}); err != nil {
 				return err
@@ -139,6 +144,9 @@ func (f *auditFollower) printNewChanges(ctx context.Context, options *client.Aud
 		}
 		return nil
 	})
+	if err == nil {
+		f.options.LastCount = 0 // It would skip entries that an empty history gains later.
+	}
 	return err
 }
 
@@ -154,8 +162,13 @@ func (f *auditFollower) printGap(gap client.AuditGap) error {
 }
 
 // loadCursor creates a missing file, so that an unusable path fails before any output.
-func (f *auditFollower) loadCursor(options client.AuditOptions) error {
-	f.cursor = auditCursor{Company: f.session.GetCompany(), Reads: client.AuditReadCursor{Since: options.Since}}
+func (f *auditFollower) loadCursor(company string) error {
+	if f.cursor.Company != "" {
+		return nil
+	}
+	options := &f.options
+	f.cursor = auditCursor{Company: company, Since: options.Since}
+	f.cursor.Reads.Since = options.Since
 	if options.Since.IsZero() && options.FromIndex+options.LastCount != 0 {
 		f.cursor.Reads.Since = time.Now()
 	}
@@ -171,7 +184,8 @@ func (f *auditFollower) loadCursor(options client.AuditOptions) error {
 	if json.Unmarshal(content, &f.savedCursor) != nil || f.savedCursor.Company != f.cursor.Company {
 		return newUsageError("--cursor-file %s is not an audit cursor of %s", f.cursorPath, f.cursor.Company)
 	}
-	f.cursor = f.savedCursor
+	// Both would select other entries now than at the first start.
+	f.cursor, options.Since, options.LastCount = f.savedCursor, f.savedCursor.Since, 0
 	return nil
 }
 

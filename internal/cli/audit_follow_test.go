@@ -3,9 +3,13 @@ package cli
 import (
 	"bufio"
 	"encoding/json"
+	"io"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
@@ -31,6 +35,17 @@ func TestAuditStreamWritesOnlyCompleteLines(t *testing.T) {
 		require.NoError(t, stream.printLine(strings.Repeat("a", 1000)))
 	}
 	require.True(t, strings.HasSuffix(output.String(), "\n"))
+}
+
+func TestRestartedAuditFollowerKeepsFirstSelection(t *testing.T) {
+	cursorPath, firstSince := filepath.Join(t.TempDir(), "cursor"), time.Unix(1000, 0).UTC()
+	stream := &auditStream{call: &invocation{command: &cobra.Command{}}, output: bufio.NewWriter(io.Discard)}
+	for _, options := range []client.AuditOptions{{Since: firstSince}, {Since: time.Now(), LastCount: 1}} {
+		follower := auditFollower{stream: stream, cursorPath: cursorPath, options: options}
+		require.NoError(t, follower.loadCursor("org1"))
+		require.Equal(t, client.AuditOptions{Since: firstSince}, follower.options)
+		require.Equal(t, firstSince, follower.cursor.Reads.Since)
+	}
 }
 
 func TestAuditFollowerRetriesRefusalsForLoad(t *testing.T) {

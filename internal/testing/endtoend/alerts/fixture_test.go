@@ -71,7 +71,7 @@ func (f *fixture) loadGatewayConfig() *config.Gateway {
 func (f *fixture) startProcess(name string, arguments ...string) {
 	exitErrors, err := devcluster.StartChild(exec.CommandContext(f.t.Context(), name, arguments...), nil, nil)
 	require.NoError(f.t, err)
-	f.t.Cleanup(func() { <-exitErrors })
+	f.t.Cleanup(func() { require.ErrorContains(f.t, <-exitErrors, "killed", name) })
 }
 
 // startWorker repeats a request until the test ends. It ignores errors, which the faults cause.

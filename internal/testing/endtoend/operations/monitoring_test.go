@@ -116,6 +116,9 @@ func checkEndpoints(t *testing.T, book *runbook) {
 	require.True(t, json.Valid([]byte(dashboard)))
 	metrics += agenttest.ReadFile(t, backupPath+".prom")
 	for _, name := range regexp.MustCompile(`heptad_\w+`).FindAllString(dashboard, -1) {
+		if strings.HasPrefix(name, "heptad_rotator_") {
+			continue // No rotator runs here. `make test-alerts` has one.
+		}
 		require.True(t, regexp.MustCompile("(?m)^"+name+"[ {]").MatchString(metrics), "no process exports %s", name)
 	}
 }

@@ -29,6 +29,7 @@ func (d *drill) startFollowers(configPath, value string) *followers {
 	f := &followers{drill: d, stopProcesses: cancel}
 	for name, arguments := range map[string][]string{
 		"sync":  {"sync", "org1/default", d.getPath("files")},
+		"audit": {"audit", "--follow", "--config", d.Companies[0].ClientConfigPath},
 		"watch": {"kv", "watch", versionedKey},
 		"exec":  {"exec", "--trust-writers", "org1/default", "--restart", "--restart-jitter", "0", "--", "sh", "-c", `echo "started $versioned"; exec sleep 600`},
 		"agent": {"agent", "--listen", "127.0.0.1:0", "--token-file", d.getPath("agent.token")},
@@ -42,6 +43,7 @@ func (d *drill) startFollowers(configPath, value string) *followers {
 		d.t.Cleanup(func() { _, _ = command.Wait(), output.Close() }) // The end of the test's context has terminated it.
 	}
 	f.waitForMatch("watch.log", "Watching")
+	f.waitForMatch("audit.log", versionedKey)
 	f.agentAddress, f.secret = f.waitForMatch("agent.log", `127\.0\.0\.1:\d+`), f.waitForMatch("agent.token", `\S+`)
 	f.waitForValue(value)
 	return f
@@ -94,6 +96,7 @@ func (f *followers) waitForRestore(value string) {
 	f.waitForAgentHealth(http.StatusOK)
 	f.waitForValue(value)
 	f.waitForMatch("watch.log", "The cluster was restored.*\nWatching")
+	f.waitForMatch("audit.log", `(?s)new cluster ID.*"action":"get"[^\n]*`+versionedKey)
 }
 
 func (f *followers) requireChangeAndStop(value string) {
