@@ -3,10 +3,12 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 )
 
@@ -65,6 +67,14 @@ var errorClasses = []struct {
 	{client.ErrInvalidReceipt, exitFailure, "Check that the file is unmodified and that the configuration file belongs to the cluster that signed it."},
 }
 
+const versionMismatchHint = "Compare `heptad version` here and on the servers, and upgrade the older end."
+
+// hasVersionMismatch reports whether errorText includes a handshake without a common wire version.
+// It matches text because the client keeps only the text of each member's error.
+func hasVersionMismatch(errorText string) bool {
+	return strings.Contains(errorText, transport.ErrWrongProtocol.Error())
+}
+
 // classifyError returns the exit status for err and the next step to print.
 func classifyError(err error, command *cobra.Command) (status int, hint string) {
 	status, hint = exitFailure, fmt.Sprintf("Correct that cause and run the command again; `%s --help` describes what it needs.", command.CommandPath())
@@ -82,6 +92,10 @@ func classifyError(err error, command *cobra.Command) (status int, hint string) 
 	}
 	if hinted, hasHint := errors.AsType[hintedError](err); hasHint {
 		hint = hinted.hint
+	}
+	if hasVersionMismatch(err.Error()) {
+		// The other hint stays, because it can warn of a partial or unknown outcome.
+		hint = versionMismatchHint + " " + hint
 	}
 	return status, hint
 }

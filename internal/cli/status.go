@@ -50,7 +50,7 @@ whose answer is provably false. A proof of equivocation is shown only after its 
 		}
 		if !status.HasQuorum {
 			return addHint(fmt.Errorf("%w: fewer than %d of %d replicas are serving", client.ErrNoQuorum, status.QuorumSize, status.VoterCount),
-				"Start the replicas that are unreachable, or check the network path to them.")
+				"%s", selectNoQuorumHint(status.Members))
 		}
 		if count := countProgressingVoters(status); count < status.QuorumSize {
 			return addHint(fmt.Errorf("%w: %d of %d replicas execute blocks, expected %d", client.ErrNoQuorum, count, status.VoterCount, status.QuorumSize),
@@ -58,6 +58,15 @@ whose answer is provably false. A proof of equivocation is shown only after its 
 		}
 		return nil
 	})
+}
+
+func selectNoQuorumHint(members []client.MemberStatus) string {
+	for _, member := range members {
+		if hasVersionMismatch(member.Error) {
+			return versionMismatchHint
+		}
+	}
+	return "Start the replicas that are unreachable, or check the network path to them."
 }
 
 func countProgressingVoters(status client.ClusterStatus) (count int) {
