@@ -1,6 +1,6 @@
 // Package keyfile encrypts the private keys in PEM files under a passphrase, or under a random secret that an
 // external command protects. Each key becomes one PEM block of its own, so certificates stay readable and files
-// can still be concatenated. docs/operations/keys-at-rest.md has the format.
+// can still be concatenated. docs/internals/encryption-formats.md has the format.
 package keyfile
 
 import (
