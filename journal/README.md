@@ -4,7 +4,8 @@ Each entry records one decision or bug: the problem, the options, the measuremen
 then. [The manual](../docs/README.md) describes today's, and [performance.md](../docs/performance.md) has the current figures.
 
 Entries are numbered across all directories, roughly in the order of writing. To find entry 62, run `ls journal/*/0062-*`.
-To add one, create `SUBSYSTEM/NNNN-subject.md` with an unused number, and add its row to that directory's `README.md`.
+A label such as `triage-5` or `fixes18-2` identifies a model tester's bug report. The reports are not in the repository.
+To add an entry, create `SUBSYSTEM/NNNN-subject.md` with an unused number, and add its row to that directory's `README.md`.
 
 Each heading below leads to a subsystem's full index. The entries under it are its key decisions: read those first.
 

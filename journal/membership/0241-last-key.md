@@ -1,6 +1,6 @@
 # Revoking a member's last key stays deferred
 
-**Found** in M7 (K10). The brief lets any company revoke a member's key at any moment, and says that a revoked key counts toward no quorum.
+**Found** in M7 (K10). The requirements let any company revoke a member's key at any moment, and say that a revoked key counts toward no quorum.
 
 **No fix exists in the fault model.** Keys enter by commands in the log, which need q votes. Let n be 3f+1, and let the f faulty companies revoke both keys of one correct member and fall silent. Then 2f members can vote,
 so no INSTALL-KEYS is ever ordered. The revocations are valid, and look the same as those of a correct company that knows of a theft. So one of three must go: any company revokes alone, every revocation is immediate, or f faults cannot halt the cluster.

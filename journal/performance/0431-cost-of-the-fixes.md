@@ -1,4 +1,4 @@
-# What this round's fixes cost
+# What the fixes of v0.3.0 cost
 
 Commits 508d104 and 00a4ba7 ran alternately on an otherwise idle 32-core machine, each with its own harness, 3 cores per replica, 400,000 keys and 20,000 sessions at 33,000 op/s. No run had an error or a violation.
 

@@ -16,5 +16,5 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [0176-tail-at-the-normal-load](0176-tail-at-the-normal-load.md) | Why reads at the normal load are slower than in v0.1.0 |
 | [0191-thirty-minutes-on-eight-cores](0191-thirty-minutes-on-eight-cores.md) | Thirty minutes without a fault, on 8 cores |
 | [0196-figures-after-the-isolation-work](0196-figures-after-the-isolation-work.md) | Figures after the work on isolation and overload |
-| [0431-cost-of-the-fixes](0431-cost-of-the-fixes.md) | What this round's fixes cost |
+| [0431-cost-of-the-fixes](0431-cost-of-the-fixes.md) | What the fixes of v0.3.0 cost |
 | [1120-full-fleet-on-separate-machines](1120-full-fleet-on-separate-machines.md) | The full local fleet on separate machines |

@@ -1,6 +1,6 @@
 # With replicas split 3 to 4, the last written keys cannot be read
 
-**Found by** a model tester (`known-1`). **Open: no fix exists within R3 and K6.** The brief allows it, since more than f replicas cannot reach the others.
+**Found by** a model tester (`known-1`). **Open: no fix exists within R3 and K6.** The promises allow it, since more than f replicas cannot reach the others.
 
 Three members have executed a write and four have not, and the client reaches all seven.
 

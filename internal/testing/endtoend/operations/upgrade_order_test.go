@@ -22,8 +22,8 @@ func TestUpgradeGuideListsDependentStepsInOrder(t *testing.T) {
 		"company reissue", "backup create", "Stop all replicas", "company publish-keys", "company rewrap")
 }
 
-func TestChangelogListsDowngradeStepsInOrder(t *testing.T) {
-	_, section, _ := strings.Cut(readRepositoryFile(t, "CHANGELOG.md"), "### Going back")
+func TestUpgradeGuideListsDowngradeStepsInOrder(t *testing.T) {
+	_, section, _ := strings.Cut(readRepositoryFile(t, "docs/operations/earlier-releases.md"), "## Going back")
 	section, _, _ = strings.Cut(section, "\n#")
-	requireStepOrder(t, section, "restore approve", "install-files", "--skip-own-disk", "--revoke", "recovery-wrapping-key")
+	requireStepOrder(t, section, "restore approve", "$DIR/replica", "install-files", "--revoke", "recovery-wrapping-key")
 }
