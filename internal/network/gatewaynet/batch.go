@@ -100,6 +100,9 @@ func (c *PacketConn) QueuePacket(packet channel.Packet) {
 	c.routes.addPacket(packet.Address)
 	if packet.Kind == channel.RecordPacket && c.mustTakeTurns(len(packet.Body)) {
 		c.bulk.pushPacket(packet)
+		if len(packet.Body) > channel.MaxFragmentBytes && c.bulk.byteCount >= fullBatchBytes {
+			c.startSendingBulk() // A full batch leaves while the caller encodes the next fragments.
+		}
 		return
 	}
 	if packet.Kind == channel.ClosePacket {
@@ -124,6 +127,14 @@ func (c *PacketConn) endBatch() {
 		*c.batch = (*c.batch)[:0]
 		batchBuffers.Put(c.batch)
 		c.batch = nil
+	}
+}
+
+// startSendingBulk requires the mutex.
+func (c *PacketConn) startSendingBulk() {
+	if !c.bulk.isEmpty() && !c.isSendingBulk {
+		c.isSendingBulk = true
+		go c.sendBulk()
 	}
 }
 
@@ -152,10 +163,7 @@ func (c *PacketConn) Flush() {
 		c.hasQueued = false
 		c.endBatch()
 	}
-	if !c.bulk.isEmpty() && !c.isSendingBulk {
-		c.isSendingBulk = true
-		go c.sendBulk()
-	}
+	c.startSendingBulk()
 	c.mutex.Unlock()
 	if isDue {
 		c.conn.Flush()
@@ -199,8 +207,10 @@ func (c *PacketConn) ReceiveBatches(handle func(packets []channel.Packet) error)
 	var packets []channel.Packet
 	for {
 		batch, err := c.conn.ReadFrameInto(buffer)
-		if cap(batch) <= 2<<10 || c.getRoundTrip != nil && cap(batch) <= maxBatchBytes { // An idle host keeps little.
-			buffer = batch
+		// An idle host keeps little. Another batch usually follows a full one.
+		isBusy := c.getRoundTrip != nil || len(batch) >= fullBatchBytes
+		if buffer = batch; cap(batch) > maxBatchBytes || cap(batch) > 2<<10 && !isBusy {
+			buffer = nil
 		}
 		for len(batch) > 0 && err == nil {
 			var packet channel.Packet

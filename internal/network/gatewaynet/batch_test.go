@@ -1,7 +1,10 @@
 package gatewaynet
 
 import (
+	"bytes"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -62,4 +65,29 @@ func TestMediumRecordsDoNotFillCongestedQueue(t *testing.T) {
 		conn.QueuePacket(channel.Packet{Kind: channel.RecordPacket, Address: address, Body: make([]byte, 15_000)})
 	}
 	require.Less(t, slow.smallLength, congestedBytes+maxBatchBytes)
+}
+
+func TestFragmentsKeepTheirContentInReusedBuffers(t *testing.T) {
+	var queue bulkQueue
+	var batches [][]byte
+	var expected []byte
+	for index := range byte(30) {
+		body := bytes.Repeat([]byte{index}, channel.MaxRoutedBodyBytes)
+		packet := channel.Packet{Kind: channel.RecordPacket, Address: math.MaxUint64, Body: body}
+		queue.pushPacket(packet)
+		if expected = packet.Append(expected); index%3 == 2 {
+			batches = append(batches, queue.takeBatch())
+		}
+	}
+	require.True(t, bytes.Equal(expected, bytes.Join(batches, nil)))
+}
+
+func TestFullBatchOfFragmentsIsSentBeforeFlush(t *testing.T) {
+	slow := &slowConn{hasSpace: make(chan struct{}), bulk: make(chan []byte, 1)}
+	close(slow.hasSpace)
+	conn := &PacketConn{conn: slow}
+	for range 3 {
+		conn.QueuePacket(channel.Packet{Kind: channel.RecordPacket, Body: make([]byte, channel.MaxRoutedBodyBytes)})
+	}
+	require.Eventually(t, func() bool { return len(slow.bulk) == 1 }, time.Minute, time.Millisecond)
 }

@@ -1,8 +1,18 @@
 package gatewaynet
 
-import "github.com/rivenmoor/heptad/internal/protocol/channel"
+import (
+	"sync"
 
-const maxBulkQueueBytes = 128 << 20
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+const (
+	maxBulkQueueBytes = 128 << 20
+	// fragmentBufferBytes holds a packet with a full fragment, including its header.
+	fragmentBufferBytes = channel.MaxRoutedBodyBytes + 32
+)
+
+var fragmentBuffers = sync.Pool{New: func() any { return new([fragmentBufferBytes]byte) }}
 
 // routeQueue holds the encoded packets of one address.
 type routeQueue struct {
@@ -34,7 +44,11 @@ func (q *bulkQueue) pushPacket(packet channel.Packet) {
 		}
 		q.routes[route.address], q.turns = route, append(q.turns, route)
 	}
-	encoded := packet.Append(nil)
+	var encoded []byte
+	if len(packet.Body) > channel.MaxFragmentBytes {
+		encoded = fragmentBuffers.Get().(*[fragmentBufferBytes]byte)[:0]
+	}
+	encoded = packet.Append(encoded)
 	route.packets, q.byteCount = append(route.packets, encoded), q.byteCount+len(encoded)
 }
 
@@ -60,7 +74,11 @@ func (q *bulkQueue) takeBatch() []byte {
 		if q.turns = q.turns[1:]; len(route.packets) == 0 {
 			continue
 		}
-		batch, q.byteCount, route.packets[0] = append(batch, route.packets[0]...), q.byteCount-len(route.packets[0]), nil
+		encoded := route.packets[0]
+		batch, q.byteCount, route.packets[0] = append(batch, encoded...), q.byteCount-len(encoded), nil
+		if cap(encoded) == fragmentBufferBytes {
+			fragmentBuffers.Put((*[fragmentBufferBytes]byte)(encoded[:fragmentBufferBytes]))
+		}
 		if route.packets = route.packets[1:]; len(route.packets) > 0 {
 			q.turns = append(q.turns, route)
 		} else {

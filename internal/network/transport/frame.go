@@ -113,6 +113,8 @@ func (r *frameReader) readHeader(buffer []byte) error {
 	switch kind := header &^ lengthMask; {
 	case kind == kindMessage && (header != 0 || !r.refusesKeepalives):
 		r.message = buffer[:0]
+	case kind == kindLastBulkFragment && r.acceptsBulk && r.bulk == nil && r.bulkParts == nil:
+		r.message = buffer[:0]
 	case (kind == kindBulkFragment || kind == kindLastBulkFragment) && r.acceptsBulk:
 		r.message, r.bulk, earlierBytes = r.bulk, nil, r.bulkPartBytes
 	case kind == kindControl && header&lengthMask <= maxControlBytes && (r.returnsControl || !r.refusesKeepalives):
