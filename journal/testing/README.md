@@ -40,4 +40,5 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [0891-primary-at-the-start-of-a-run](0891-primary-at-the-start-of-a-run.md) | An issuer outage without a view change |
 | [1141-race-detector-and-mutants-in-ci](1141-race-detector-and-mutants-in-ci.md) | The race detector, the mutants, the independent check and line limits in CI |
 | [1142-client-errors-in-every-seed](1142-client-errors-in-every-seed.md) | Client errors in every seed |
-- [1280](1280-restores-in-the-simulator.md): Restores in the simulator
+| [1280-restores-in-the-simulator](1280-restores-in-the-simulator.md) | Restores in the simulator |
+| [1281-late-reads-after-a-stall](1281-late-reads-after-a-stall.md) | Late reads after a stall |

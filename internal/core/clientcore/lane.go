@@ -204,6 +204,9 @@ func (h *Host) isFrameDue(current *lane) bool {
 		return true
 	}
 	queueDelay := max(0, h.selectors[smallReads].GetMedianLatency()-h.roundTrip)
+	if queueDelay > 0 { // A stall that has ended is no queue.
+		queueDelay = min(queueDelay, h.selectors[smallReads].ComputeMedianSample()-h.roundTrip)
+	}
 	return h.isDue(current.sendTime.Add(max(frameSpacing, queueSpacingFactor*queueDelay)))
 }
 

@@ -23,7 +23,7 @@ const (
 )
 
 type memberHealth struct {
-	latency                time.Duration // Zero until measured.
+	latency, lastSample    time.Duration // Zero until measured.
 	sampleTime, penaltyEnd time.Time
 	// progressTime is when the member last answered, or got a request while it had none.
 	progressTime time.Time
@@ -79,17 +79,29 @@ func (s *Selector) RecordLatency(now time.Time, member int, sample time.Duration
 	if health.latency += (sample - health.latency) / 8; sample > s.GetTimeout() || now.Sub(health.sampleTime) > estimateLifetime {
 		health.latency = sample
 	}
-	health.sampleTime = now
+	health.sampleTime, health.lastSample = now, sample
+	s.median = cmp.Or(s.computeMedian(func(other *memberHealth) time.Duration { return other.latency }), s.median)
+}
+
+// ComputeMedianSample returns the median of the members' last samples. After a stall it falls at once, while
+// GetMedianLatency takes about twenty requests.
+func (s *Selector) ComputeMedianSample() time.Duration {
+	return s.computeMedian(func(health *memberHealth) time.Duration { return health.lastSample })
+}
+
+// computeMedian omits the members that are not measured, and returns 0 if none is.
+func (s *Selector) computeMedian(getLatency func(*memberHealth) time.Duration) time.Duration {
 	var buffer [wire.MaxMemberCount]time.Duration
 	latencies := buffer[:0]
 	for index := range s.members {
-		if latency := s.members[index].latency; latency > 0 {
+		if latency := getLatency(&s.members[index]); latency > 0 {
 			latencies = append(latencies, latency)
 		}
 	}
-	if len(latencies) > 0 {
-		s.median = orderstat.SelectMedian(latencies)
+	if len(latencies) == 0 {
+		return 0
 	}
+	return orderstat.SelectMedian(latencies)
 }
 
 // IsClearlySlower reports that the member is far slower than the median one, although it may not be late.

@@ -49,6 +49,15 @@ func TestHostBypassesByzantineGatewaysBesideTwoByzantineReplicas(t *testing.T) {
 	}
 }
 
+// The failover takes 750 ms. A host that takes this stall for a queue sends one frame per round trip for 1 s more.
+func TestReadsAreOnTimeAsSoonAsAStallEnds(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions(0, 3))
+	s.adversary.lies.LiesToClients = true
+	s.scheduleEvery(time.Millisecond, func() { s.adversary.replyStrategy = forgeReplies })
+	corruptGateways(s, func(*Simulation) tamperFunc { return dropPackets })
+	require.Less(t, measureRequests(t, s, 3*time.Second).recoveryTime, 1200*time.Millisecond)
+}
+
 // delayReplies leaves probes alone, so only the echoes show the delay.
 func delayReplies(delay time.Duration) tamperFunc {
 	return func(c *hostConnection, packet channel.Packet, to direction) bool {
