@@ -27,6 +27,8 @@ const (
 	reencryptionBatchBytes = 256 << 10
 )
 
+var errValuePredatesGrant = fmt.Errorf("%w: the value predates the grant, which its owner must repeat", ErrDataKey)
+
 // ListScopes iterates over a scope and those inside it that have their own data keys and that the session may use. For a
 // company, these are its namespaces, and the prefixes and keys that have had a grant.
 func (s *Session) ListScopes(ctx context.Context, scope string) iter.Seq2[string, error] {

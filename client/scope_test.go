@@ -246,6 +246,26 @@ func TestValueThatIsUndeletedAfterFirstGrant(t *testing.T) {
 	c.requireNames(grantee, byGrantee)
 }
 
+func TestSecretWatcherOutlastsValueThatPredatesItsGrant(t *testing.T) {
+	c := startCluster(t)
+	owner, grantee, key := c.openOperator(0), c.openWorkload(1), testScope+"a"
+	c.putNames(owner, key)
+	c.requireWritten(owner.Delete(c.ctx, key))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+	c.requireWritten(grantee.Undelete(c.ctx, key))
+	watcher, err := grantee.WatchSecret(c.ctx, key)
+	require.NoError(t, err)
+	defer watcher.Close()
+	_, err = watcher.Next(c.ctx)
+	require.ErrorIs(t, err, client.ErrDataKey)
+	require.NotErrorIs(t, err, client.ErrDenied)
+
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+	secret, err := watcher.Next(c.ctx)
+	require.NoError(t, err)
+	require.Equal(t, key, string(secret.Value))
+}
+
 func TestAccessPlanCompletesInterruptedGrants(t *testing.T) {
 	c := startCluster(t)
 	owner := c.openOperator(0)

@@ -111,7 +111,7 @@ func (r *snapshotRead) convertOuterDenials(ctx context.Context, results []*encry
 	for _, result := range results {
 		isOuter := len(result.getDataKeyName().Namespace)+1 < len(r.prefix)
 		if isOuter && errors.Is(result.Err, ErrDenied) && canReadPrefix() {
-			result.Err = fmt.Errorf("%s: %w: the value predates the grant, which its owner must repeat", result.Key, ErrDataKey)
+			result.Err = fmt.Errorf("%s: %w", result.Key, errValuePredatesGrant)
 		}
 	}
 }

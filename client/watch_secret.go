@@ -3,9 +3,16 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
+
+// reencryptionTimeout is how long a SecretWatcher waits for the put that follows an undelete (reencryptUndeleted).
+const reencryptionTimeout = 2 * time.Second
 
 // SecretWatcher follows the current value of one key. A change costs one read, where a Watcher and Get take two in
 // turn. Unlike a Watcher, it skips the values that were replaced before it could read them.
@@ -39,7 +46,7 @@ func (s *Session) WatchSecret(ctx context.Context, key string) (*SecretWatcher, 
 // ErrNotFound is such a result. After any other error nothing is lost, and the next call reads again. ErrDenied and
 // ErrClosed end the watch. Calls of Next must not overlap.
 func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
-	session, key := w.watcher.session, w.watcher.keyOrPrefix
+	key := w.watcher.keyOrPrefix
 	for w.deniedErr == nil {
 		watch := w.watcher.watch.Load()
 		sequence, err := watch.WaitUntilDue(ctx)
@@ -49,7 +56,7 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 			}
 			continue
 		}
-		secret, err := session.readSecret(ctx, key, 0, sequence)
+		secret, err := w.readSecret(ctx, sequence)
 		if errors.Is(err, ErrDenied) {
 			w.deniedErr = err
 			w.Close()
@@ -65,6 +72,28 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 		}
 	}
 	return Secret{}, w.deniedErr
+}
+
+// readSecret repeats a read that the host refuses for its own overload, as a Watcher does. An issuer's denial of one
+// value's data key becomes ErrDataKey while the session may read the key, because a later value is readable.
+func (w *SecretWatcher) readSecret(ctx context.Context, minSequence uint64) (secret Secret, err error) {
+	session, key := w.watcher.session, w.watcher.keyOrPrefix
+	readOnce := func() (err error) {
+		if secret, err = session.readSecret(ctx, key, 0, minSequence); !errors.Is(err, issuerapi.ErrDenied) {
+			return err
+		}
+		switch permissions, permissionErr := session.GetPermissions(ctx, key); {
+		case permissionErr != nil:
+			return permissionErr
+		case permissions&PermissionRead != 0:
+			return fmt.Errorf("%s: %w", key, errValuePredatesGrant)
+		}
+		return err
+	}
+	err = connpool.NewRetryGate().RunRequest(ctx, 0, ErrOverloaded, func() error {
+		return connpool.NewRetryGate().RunRequest(ctx, reencryptionTimeout, errValuePredatesGrant, readOnce)
+	})
+	return secret, err
 }
 
 // Close ends the watch. It may be repeated, and may overlap with Next.

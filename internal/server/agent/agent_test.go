@@ -71,6 +71,7 @@ func TestAgent(t *testing.T) {
 			"RevocationAfterReplacementEndsFileTokens": f.testRevocationAfterReplacementEndsFileTokens,
 			"WrittenVersionNeedsNoRead":                f.testWrittenVersionNeedsNoRead,
 			"Events":                                   f.testEvents, "EventsFollowAccess": f.testEventsFollowAccess, "StaticCredentials": f.testStaticCredentials,
+			"EventsAcrossWiderGrant":         f.testEventsAcrossWiderGrant,
 			"EventsOfGrantedPrefixes":        f.testEventsOfGrantedPrefixes,
 			"IdleTokenFileFollowsRevocation": f.testIdleTokenFileFollowsRevocation,
 		} {

@@ -13,8 +13,12 @@ import (
 	"github.com/rivenmoor/heptad/client"
 )
 
-// accessPollInterval is how often a feed looks for namespaces and prefixes that its session may newly read.
-const accessPollInterval = 20 * time.Second
+const (
+	// accessPollInterval is how often a feed looks for namespaces and prefixes that its session may newly read.
+	accessPollInterval = 20 * time.Second
+	// minAccessPollInterval separates the polls that denials cause.
+	minAccessPollInterval = time.Second
+)
 
 var errNothingToWatch = fmt.Errorf("%w: the identity may read no key", client.ErrDenied)
 
@@ -27,14 +31,19 @@ type changeFeed struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	workers sync.WaitGroup
+	// denials has an element if a watch was denied since the last poll began.
+	denials chan struct{}
 
 	mutex sync.Mutex
-	// watchers is indexed by key or prefix.
-	watchers map[string]*client.Watcher
+	// watches is indexed by target. A denied one stays until a poll has looked for narrower access.
+	watches map[string]*feedWatch
 }
 
 func newChangeFeed(ctx context.Context, session *client.Session, timeout time.Duration) *changeFeed {
-	f := &changeFeed{session: session, timeout: timeout, batches: make(chan []client.Change), watchers: map[string]*client.Watcher{}}
+	f := &changeFeed{
+		session: session, timeout: timeout, batches: make(chan []client.Change), denials: make(chan struct{}, 1),
+		watches: map[string]*feedWatch{},
+	}
 	f.ctx, f.cancel = context.WithCancelCause(ctx)
 	return f
 }
@@ -63,25 +72,60 @@ func (f *changeFeed) followAccess(cursor client.Cursor) {
 		select {
 		case <-f.ctx.Done():
 			return
-		case <-time.After(accessPollInterval):
+		case <-f.denials:
+		case <-time.After(accessPollInterval - minAccessPollInterval):
 		}
 		nextCursor, _ := f.getCursor()
-		if err := f.addWatches(cursor); err == nil {
+		if err := f.pollAccess(cursor); err == nil {
 			cursor = nextCursor
 		} else if !errors.Is(err, client.ErrNoQuorum) && !errors.Is(err, client.ErrRateLimited) {
 			f.cancel(err)
 		}
+		select {
+		case <-f.ctx.Done():
+		case <-time.After(minAccessPollInterval):
+		}
 	}
+}
+
+// pollAccess adds the missing watches, and then removes those that were denied before the call.
+func (f *changeFeed) pollAccess(from client.Cursor) error {
+	denied := f.listWatches(func(watch *feedWatch) bool { return watch.isDenied })
+	if err := f.addWatches(from); err != nil {
+		return err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, watch := range denied {
+		if f.watches[watch.target] == watch {
+			delete(f.watches, watch.target)
+		}
+	}
+	if len(f.watches) == 0 {
+		return errNothingToWatch
+	}
+	return nil
+}
+
+func (f *changeFeed) listWatches(isSelected func(*feedWatch) bool) (selected []*feedWatch) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, watch := range f.watches {
+		if isSelected(watch) {
+			selected = append(selected, watch)
+		}
+	}
+	return selected
 }
 
 // getCursor returns a past position that is valid in every namespace.
 func (f *changeFeed) getCursor() (cursor client.Cursor, hasWatch bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, watcher := range f.watchers {
-		cursor.Sequence = max(cursor.Sequence, watcher.GetCursor().Sequence)
+	for _, watch := range f.watches {
+		cursor.Sequence = max(cursor.Sequence, watch.watcher.GetCursor().Sequence)
 	}
-	return cursor, len(f.watchers) > 0
+	return cursor, len(f.watches) > 0
 }
 
 func (f *changeFeed) addWatches(from client.Cursor) error {
@@ -126,67 +170,56 @@ func (f *changeFeed) listTargets(ctx context.Context, company string) (targetsBy
 	return targetsByNamespace, err
 }
 
-// addWatch watches target unless a watch covers it, and closes the watches that it covers.
+// addWatch watches target unless a watch covers it. The new watch continues those inside it, and a denied one around it.
 func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cursor) error {
 	if f.isWatched(target) {
 		return nil
 	}
-	watcher, err := f.session.Watch(ctx, target, client.WatchOptions{From: from})
+	predecessors := f.listWatches(func(other *feedWatch) bool {
+		return isCovered(other.target, target) || isCovered(target, other.target)
+	})
+	watch, err := startFeedWatch(ctx, f.session, target, from, predecessors)
 	if err != nil {
 		return err
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for inner, innerWatcher := range f.watchers {
-		if strings.HasSuffix(target, "/") && strings.HasPrefix(inner, target) {
-			delete(f.watchers, inner)
-			innerWatcher.Close()
+	for _, predecessor := range predecessors {
+		if isCovered(predecessor.target, target) {
+			delete(f.watches, predecessor.target)
+			predecessor.watcher.Close()
 		}
 	}
-	f.watchers[target] = watcher
-	f.workers.Go(func() { f.removeWatch(target, watcher, f.forwardChanges(watcher)) })
+	f.watches[target] = watch
+	f.workers.Go(func() { f.handleWatchEnd(watch, watch.forwardChanges(f.ctx, predecessors, f.batches)) })
 	return nil
 }
 
 func (f *changeFeed) isWatched(target string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for index, character := range target {
-		if character == '/' && f.watchers[target[:index+1]] != nil {
+	for outer := range iterateCoveringTargets(target) {
+		if watch := f.watches[outer]; watch != nil && !watch.isDenied {
 			return true
 		}
 	}
-	return f.watchers[target] != nil
+	return false
 }
 
-// forwardChanges returns the error that has ended watcher.
-func (f *changeFeed) forwardChanges(watcher *client.Watcher) error {
-	for f.ctx.Err() == nil {
-		changes, err := watcher.Next(f.ctx)
-		if errors.Is(err, client.ErrNoQuorum) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		select {
-		case f.batches <- changes:
-		case <-f.ctx.Done():
-		}
-	}
-	return f.ctx.Err()
-}
-
-// removeWatch ends the feed, unless the watch was replaced, or has lost its access while others remain.
-func (f *changeFeed) removeWatch(target string, watcher *client.Watcher, cause error) {
-	watcher.Close()
+// handleWatchEnd ends the feed, unless the watch was replaced or has lost its access.
+func (f *changeFeed) handleWatchEnd(watch *feedWatch, cause error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.watchers[target] != watcher {
-		return
-	}
-	delete(f.watchers, target)
-	if ignoreDenial(cause) != nil || len(f.watchers) == 0 {
+	switch {
+	case f.watches[watch.target] != watch:
+	case ignoreDenial(cause) != nil:
 		f.cancel(cause)
+	default:
+		watch.isDenied = true
+		select {
+		case f.denials <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -140,6 +140,31 @@ func (f *fixture) testEventsOfGrantedPrefixes(t *testing.T) {
 	}
 }
 
+func (f *fixture) testEventsAcrossWiderGrant(t *testing.T) {
+	subscriber, id := f.logInSubscriber(t, "wider")
+	grant := client.Grant{Grantee: id, Permission: client.PermissionRead}
+	_, err := f.session.CreateNamespace(endtoend.NewContext(t), "org1/wider")
+	require.NoError(t, err)
+	_, err = f.session.Grant(endtoend.NewContext(t), "org1/wider/prefix/", grant)
+	require.NoError(t, err)
+	connection := subscribeToEvents(t, subscriber, "*")
+	putAndRequireEvent := func(name string, version int) {
+		endtoend.PutValue(t, f.session, "org1/wider/"+name, nil)
+		requireEvent(t, connection, fmt.Sprint("kv-v2/data-write org1/data/wider/", name, " ", version))
+	}
+	putAndRequireEvent("prefix/a", 1)
+
+	_, err = f.session.Grant(endtoend.NewContext(t), "org1/wider", grant)
+	require.NoError(t, err)
+	putAndRequireEvent("outside", 1)
+	putAndRequireEvent("prefix/a", 2)
+
+	_, err = f.session.RevokeGrant(endtoend.NewContext(t), "org1/wider", id)
+	require.NoError(t, err)
+	endtoend.PutValue(t, f.session, "org1/wider/outside", nil)
+	putAndRequireEvent("prefix/a", 3)
+}
+
 func (f *fixture) testRefusedSubscriptions(t *testing.T) {
 	f.Require(t, 400, "GET", subscribePath+"kv*?json=true", "")
 	for _, target := range []string{"kv*", "kv*?json=maybe", "kv*?json=true&filter=a", "?json=true", "%ff?json=true"} {

@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+// feedWatch is one watch of a changeFeed. Its predecessors are the earlier watches that it overlaps.
+type feedWatch struct {
+	// target is a key, or a prefix that ends with a slash.
+	target  string
+	watcher *client.Watcher
+	// forwardedCursors has, by target, the position up to which predecessors have forwarded the changes.
+	forwardedCursors map[string]client.Cursor
+	// done is closed once forwardedCursors and the watcher's cursor are final.
+	done chan struct{}
+	// isDenied is guarded by the feed's mutex.
+	isDenied bool
+}
+
+// startFeedWatch starts at from, or at the cursor of a predecessor that is behind it.
+func startFeedWatch(
+	ctx context.Context, session *client.Session, target string, from client.Cursor, predecessors []*feedWatch,
+) (*feedWatch, error) {
+	for _, predecessor := range predecessors {
+		if cursor := predecessor.watcher.GetCursor(); from.Sequence == 0 || isCursorBefore(cursor, from) {
+			from = cursor
+		}
+	}
+	watcher, err := session.Watch(ctx, target, client.WatchOptions{From: from})
+	if err != nil {
+		return nil, err
+	}
+	return &feedWatch{
+		target: target, watcher: watcher, forwardedCursors: map[string]client.Cursor{}, done: make(chan struct{}),
+	}, nil
+}
+
+// forwardChanges waits for the end of predecessors, and then sends the changes that those have not sent. It returns the
+// error that has ended the watch.
+func (w *feedWatch) forwardChanges(ctx context.Context, predecessors []*feedWatch, batches chan<- []client.Change) error {
+	defer close(w.done)
+	defer w.watcher.Close()
+	for _, predecessor := range predecessors {
+		<-predecessor.done
+		w.recordForwarded(predecessor.target, predecessor.watcher.GetCursor())
+		for target, cursor := range predecessor.forwardedCursors {
+			w.recordForwarded(target, cursor)
+		}
+	}
+	for ctx.Err() == nil {
+		changes, err := w.watcher.Next(ctx)
+		if err != nil && !errors.Is(err, client.ErrNoQuorum) {
+			return err
+		}
+		if changes = slices.DeleteFunc(changes, w.isForwarded); len(changes) > 0 {
+			select {
+			case batches <- changes:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *feedWatch) recordForwarded(target string, cursor client.Cursor) {
+	if isCursorBefore(w.watcher.GetCursor(), cursor) && isCursorBefore(w.forwardedCursors[target], cursor) {
+		w.forwardedCursors[target] = cursor
+	}
+}
+
+func (w *feedWatch) isForwarded(change client.Change) bool {
+	for target := range iterateCoveringTargets(change.Key) {
+		if !isCursorBefore(w.forwardedCursors[target], change.Cursor) {
+			return true
+		}
+	}
+	return false
+}
+
+func isCursorBefore(first, second client.Cursor) bool {
+	return cmp.Or(cmp.Compare(first.Sequence, second.Sequence), cmp.Compare(first.Offset, second.Offset)) < 0
+}
+
+// isCovered reports whether a watch on outer receives all changes of inner.
+func isCovered(inner, outer string) bool {
+	return inner == outer || (strings.HasSuffix(outer, "/") && strings.HasPrefix(inner, outer))
+}
+
+// iterateCoveringTargets yields each prefix of target that ends with a slash, and target itself.
+func iterateCoveringTargets(target string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := range len(target) {
+			if isEnd := target[index] == '/' || index == len(target)-1; isEnd && !yield(target[:index+1]) {
+				return
+			}
+		}
+	}
+}
