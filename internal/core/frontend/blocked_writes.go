@@ -14,15 +14,31 @@ import (
 // q replies. A blocked write is a waiter like any other, so it is answered as soon as it executes, whichever
 // replica passed it to the primary. blockedWriteBytes bounds its memory, which closing its connection would not free.
 
-// maxUnpausedBlockedCount bounds an account's blocked writes whose connections are still read.
-const maxUnpausedBlockedCount = 1024
+const (
+	// maxUnpausedBlockedCount bounds an account's blocked writes whose connections are still read.
+	maxUnpausedBlockedCount = 1024
+	// A replica whose writes have waited for executionStallTimeout without any block is stalled. The others may be
+	// executing those writes, so pausing a connection would not slow its client, and would hide the replica's status.
+	executionStallTimeout = time.Second
+)
+
+// isStalled requires t.mutex.
+func (t *writeTracker) isStalled(now time.Time) bool {
+	return len(t.waiters) > 0 && now.Sub(t.progressTime) >= executionStallTimeout
+}
+
+// canBlockWithoutPause requires the mutex of writeTracker.
+func (a *account) canBlockWithoutPause() bool {
+	quota := &a.blockedWriteBytes
+	return len(a.blockedWrites) <= maxUnpausedBlockedCount && quota.used.Load() <= quota.Limit/4
+}
 
 // computeBlockingWeight spares a connection that other sessions depend on, as long as its account has plenty of space
 // for further blocked writes. It requires t.mutex.
 func (c *Connection) computeBlockingWeight() int32 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if quota := &c.account.blockedWriteBytes; len(c.sessions) > 1 && len(c.account.blockedWrites) <= maxUnpausedBlockedCount && quota.used.Load() <= quota.Limit/4 {
+	if len(c.sessions) > 1 && c.account.canBlockWithoutPause() {
 		return 0
 	}
 	return maxQueuedFrames
@@ -35,6 +51,10 @@ func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Requ
 		waiter.heldCost = cost
 		return true, nil
 	}
+	isStalled := t.isStalled(now)
+	if isStalled && !owner.canBlockWithoutPause() {
+		return false, errNotQueued
+	}
 	if !owner.blockedWriteBytes.Acquire(len(request.Encoded)) {
 		return false, errTooManyPending
 	}
@@ -44,9 +64,30 @@ func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Requ
 	owner.blockedWrites = append(owner.blockedWrites, waiterKey{digest: request.Digest, connection: waiter.connection})
 	waiter.blockedRequest, waiter.blockedCost = request, cost
 	waiter.connection.server.shortage.recordRefusal(now)
-	waiter.blockingWeight = waiter.connection.computeBlockingWeight()
-	waiter.connection.queuedWeight.Add(waiter.blockingWeight)
+	if !isStalled {
+		waiter.blockingWeight = waiter.connection.computeBlockingWeight()
+		waiter.connection.queuedWeight.Add(waiter.blockingWeight)
+	}
 	return false, nil
+}
+
+// resumeStalledConnections ends the pauses that began before the replica was stalled. Their writes stay blocked.
+func (s *Server) resumeStalledConnections(now time.Time) {
+	t := &s.writes
+	var paused []writeWaiter
+	t.mutex.Lock()
+	for accountIndex := 0; accountIndex < len(t.blockedAccounts) && t.isStalled(now); accountIndex++ {
+		for _, key := range t.blockedAccounts[accountIndex].blockedWrites {
+			if waiters, index := t.findWaiter(key); index >= 0 && waiters[index].blockingWeight > 0 {
+				paused = append(paused, waiters[index])
+				waiters[index].blockingWeight = 0
+			}
+		}
+	}
+	t.mutex.Unlock()
+	for _, waiter := range paused {
+		waiter.connection.releaseWeight(waiter.blockingWeight)
+	}
 }
 
 func computeWaitingCost(request *operation.Request) int {
@@ -104,7 +145,7 @@ type unblockedWriteJob struct{ waiter writeWaiter }
 
 func (j *unblockedWriteJob) run(effects *Effects) {
 	waiter, c := j.waiter, j.waiter.connection
-	waiter.blockedRequest = nil
+	waiter.blockedRequest, waiter.blockingWeight = nil, 0
 	if err := c.handleWrite(waiter, j.waiter.blockedRequest.Encoded, effects); errors.Is(err, state.ErrAdmissionUnfinished) {
 		j.waiter.heldCost, effects.unfinishedJob = 0, j
 		return

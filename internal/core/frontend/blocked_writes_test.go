@@ -88,6 +88,25 @@ func TestBlockedWriteResumesItsConnectionHoweverItEnds(t *testing.T) {
 	}
 }
 
+func TestStalledReplicaPausesNoConnection(t *testing.T) {
+	f := newFixture(t)
+	key := f.enrollReader("app")
+	first, early := f.fillWriteQuota(key), f.sendWrite(key)
+	require.True(t, early.connection.IsBlocked())
+	f.advanceTime(executionStallTimeout)
+	require.False(t, early.connection.IsBlocked())
+	late := f.sendWrite(key)
+	require.False(t, late.connection.IsBlocked())
+
+	blockedBytes := &late.connection.account.blockedWriteBytes
+	blockedBytes.Limit = 2 * blockedBytes.used.Load()
+	f.sendWrite(key).requireRefusal(reasonOverloaded)
+	for _, write := range []sentWrite{first, early, late} {
+		write.executeAndRequireReply()
+	}
+	f.requireIdle()
+}
+
 func TestWriteBeyondPendingBytesBlocksItsConnection(t *testing.T) {
 	f := newFixture(t)
 	client := f.connectClient(f.Companies[0].Operator)

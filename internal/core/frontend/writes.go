@@ -50,6 +50,8 @@ type writeTracker struct {
 	recent  resultCache
 	// blockedAccounts have blocked writes, in the order of their turns.
 	blockedAccounts []*account
+	// progressTime is when the last block was signed or, if later, when waiters stopped being empty.
+	progressTime time.Time
 
 	sweepTime time.Time // Only HandleTick uses it.
 }
@@ -136,6 +138,9 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 			return result, false, errNotQueued
 		}
 	}
+	if len(t.waiters) == 0 {
+		t.progressTime = now
+	}
 	t.waiters[request.Digest] = append(waiters, *waiter)
 	return result, true, nil
 }
@@ -170,6 +175,7 @@ func (s *Server) HandleOutcomes(blocks []*node.SignedBlock, refused []*operation
 	for _, block := range blocks {
 		t.mutex.Lock()
 		t.recent.add(block)
+		t.progressTime = effects.Now
 		t.mutex.Unlock()
 		s.keyHints.queueHints(block.InstalledKeys, effects)
 		for index, request := range block.Results.Requests {
@@ -209,6 +215,7 @@ func (s *Server) expireWaiters(effects *Effects) {
 		return
 	}
 	t.sweepTime = effects.Now
+	s.resumeStalledConnections(effects.Now)
 	var expired []wire.Digest
 	t.mutex.Lock()
 	for digest, waiters := range t.waiters {
