@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// An agent with idle tokens makes up to two reads per revocationPollInterval. After a revocation, each poll checks up to
+	// An agent with idle tokens makes one read per revocationPollInterval. After a revocation, each poll checks up to
 	// maxPolledFingerprintCount fingerprints of each token, because all agents of a company do so together.
 	revocationPollInterval    = 10 * time.Second
 	maxPolledFingerprintCount = 64
@@ -38,69 +38,112 @@ func (a *Agent) pollRevocations(ctx context.Context) {
 	}
 }
 
+// revocationPoll is one check of the idle tokens.
+type revocationPoll struct {
+	timeout   time.Duration
+	getReader func(*token) revocationReader
+	revoke    func(*token)
+	retries   connpool.RetryGate
+	// sequence is the company's revocation sequence at the start of the poll.
+	sequence      uint64
+	pausePerQuery time.Duration
+}
+
 // checkIdleTokens calls revoke for each of roots that has ended. Its reads slow down to the company's request quota.
 func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration, getReader func(*token) revocationReader, revoke func(*token)) {
-	retries := connpool.NewRetryGate()
-	runRead := func(read func(context.Context) error) error {
-		return retries.RunRequest(ctx, timeout, client.ErrRateLimited, func() error {
-			readContext, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			return read(readContext)
-		})
-	}
-	readSequence := func(root *token) (sequence uint64, err error) {
-		err = runRead(func(ctx context.Context) (err error) {
-			sequence, err = getReader(root).ReadRevocationSequence(ctx)
-			return err
-		})
-		return sequence, err
-	}
+	p := &revocationPoll{timeout: timeout, getReader: getReader, revoke: revoke, retries: connpool.NewRetryGate()}
 	// All workloads belong to one company, and any of them may have lost its admission.
 	rand.Shuffle(len(roots), func(first, second int) { roots[first], roots[second] = roots[second], roots[first] })
-	var sequence uint64
 	for ; len(roots) > 0; roots = roots[1:] {
 		var err error
-		if sequence, err = readSequence(roots[0]); err == nil {
+		if p.sequence, err = p.readSequence(ctx, roots[0]); err == nil {
 			break
 		} else if !errors.Is(err, client.ErrDenied) {
 			return
 		}
 	}
+	groups := groupUncheckedTokens(roots, p.sequence, getReader)
 	var quota client.QuotaStatus
-	if len(roots) > minPollConcurrency {
-		_ = runRead(func(ctx context.Context) (err error) { // A failure leaves minPollConcurrency.
+	if len(groups) > 0 && len(roots) > minPollConcurrency {
+		_ = p.runRead(ctx, func(ctx context.Context) (err error) { // A failure leaves minPollConcurrency.
 			quota, err = getReader(roots[0]).GetQuota(ctx)
 			return err
 		})
 	}
 	concurrency := int(min(max(quota.MaxRequestsPerSecond/quotaPerPolledToken, minPollConcurrency), maxPollConcurrency))
-	var pausePerQuery time.Duration
 	if quota.MaxRequestsPerSecond > 0 {
-		pausePerQuery = time.Duration(uint64(concurrency) * pollQuotaDivisor * uint64(time.Second) / quota.MaxRequestsPerSecond)
+		p.pausePerQuery = time.Duration(uint64(concurrency) * pollQuotaDivisor * uint64(time.Second) /
+			quota.MaxRequestsPerSecond)
 	}
 	var checks errgroup.Group
 	checks.SetLimit(concurrency)
-	for _, root := range roots {
+	for _, group := range groups {
 		checks.Go(func() error {
-			var isRevoked bool
-			reader := &countingReader{revocationReader: getReader(root)}
-			err := runRead(func(ctx context.Context) (err error) {
-				isRevoked, err = root.lineage.Load().pollFingerprints(ctx, reader, sequence, timeout)
-				return err
-			})
-			if isRevoked {
-				if _, err = readSequence(root); err == nil { // Otherwise isRevoked may concern only the present certificate.
-					revoke(root)
-				}
-			}
-			select {
-			case <-time.After(time.Duration(reader.queryCount) * pausePerQuery):
-			case <-ctx.Done():
-			}
-			return err
+			p.checkGroup(ctx, group)
+			return nil
 		})
 	}
 	_ = checks.Wait() // The next poll repeats a check that has failed.
+}
+
+func (p *revocationPoll) runRead(ctx context.Context, read func(context.Context) error) error {
+	return p.retries.RunRequest(ctx, p.timeout, client.ErrRateLimited, func() error {
+		readContext, cancel := context.WithTimeout(ctx, p.timeout)
+		defer cancel()
+		return read(readContext)
+	})
+}
+
+func (p *revocationPoll) readSequence(ctx context.Context, root *token) (sequence uint64, err error) {
+	err = p.runRead(ctx, func(ctx context.Context) (err error) {
+		sequence, err = p.getReader(root).ReadRevocationSequence(ctx)
+		return err
+	})
+	return sequence, err
+}
+
+// checkGroup asks about each token by itself only if one query for all of them does not succeed.
+func (p *revocationPoll) checkGroup(ctx context.Context, group *tokenGroup) {
+	if len(group.roots) > 1 {
+		var isRevoked bool
+		reader := p.getReader(group.roots[0])
+		err := p.runRead(ctx, func(ctx context.Context) (err error) {
+			isRevoked, err = reader.HasRevokedCertificateSince(ctx, group.fingerprints, group.firstIssuanceTime)
+			return err
+		})
+		p.pauseAfterQueries(ctx, 1)
+		if err == nil && !isRevoked {
+			for _, checked := range group.lineages {
+				checked.markChecked(p.sequence)
+			}
+			return
+		}
+	}
+	for _, root := range group.roots {
+		p.checkToken(ctx, root)
+	}
+}
+
+func (p *revocationPoll) checkToken(ctx context.Context, root *token) {
+	var isRevoked bool
+	reader := &countingReader{revocationReader: p.getReader(root)}
+	_ = p.runRead(ctx, func(ctx context.Context) (err error) {
+		isRevoked, err = root.lineage.Load().pollFingerprints(ctx, reader, p.sequence, p.timeout)
+		return err
+	})
+	if isRevoked {
+		if _, err := p.readSequence(ctx, root); err == nil { // Otherwise isRevoked may concern only the present certificate.
+			p.revoke(root)
+		}
+	}
+	p.pauseAfterQueries(ctx, reader.queryCount)
+}
+
+func (p *revocationPoll) pauseAfterQueries(ctx context.Context, queryCount int) {
+	select {
+	case <-time.After(time.Duration(queryCount) * p.pausePerQuery):
+	case <-ctx.Done():
+	}
 }
 
 // countingReader counts the queries of its successful checks.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
 // limitedRevocations admits one read per readInterval.
@@ -22,6 +23,8 @@ type limitedRevocations struct {
 	readCount    int
 	quota        client.Quota
 }
+
+func (l *limitedRevocations) GetID() string { return l.revocations.GetID() }
 
 func (l *limitedRevocations) GetQuota(context.Context) (client.QuotaStatus, error) {
 	return client.QuotaStatus{Quota: l.quota}, nil
@@ -58,6 +61,8 @@ func (l *limitedRevocations) HasRevokedCertificateSince(
 
 type deniedRevocations struct{}
 
+func (deniedRevocations) GetID() string { return "spiffe://org1.example/denied" }
+
 func (deniedRevocations) GetQuota(context.Context) (client.QuotaStatus, error) {
 	return client.QuotaStatus{}, client.ErrDenied
 }
@@ -70,13 +75,66 @@ func (deniedRevocations) HasRevokedCertificateSince(context.Context, [][]byte, t
 	return false, client.ErrDenied
 }
 
-// buildIdleTokens returns tokens whose lineage is the fingerprint of their index.
-func buildIdleTokens(count int) (roots []*token) {
+// buildIdleTokens returns tokens that fill one query each.
+func buildIdleTokens(count int) []*token {
+	return buildTokensWithLeaves(count, pki.MaxFingerprintCount)
+}
+
+// buildTokensWithLeaves returns tokens with disjoint lineages, which include the fingerprint of their index.
+func buildTokensWithLeaves(count, leafCount int) (roots []*token) {
 	for index := range count {
 		roots = append(roots, &token{})
-		roots[index].addToLineage([][]byte{buildFingerprint(index)}, time.Time{})
+		for leafIndex := range leafCount {
+			roots[index].addToLineage([][]byte{buildFingerprint(index + leafIndex*count)}, time.Time{})
+		}
 	}
 	return roots
+}
+
+func TestPollChecksShortLineagesTogether(t *testing.T) {
+	const groupCount, groupSize = 10, pki.MaxFingerprintCount
+	roots := buildTokensWithLeaves(groupCount*groupSize, 1)
+	cluster := &limitedRevocations{revocations: fakeRevocations{revoked: [][]byte{[]byte("unrelated")}}}
+	countReads := func() int {
+		cluster.readCount = 0
+		getReader := func(*token) revocationReader { return cluster }
+		checkIdleTokens(t.Context(), slices.Clone(roots), time.Hour, getReader, markRevoked)
+		return cluster.readCount
+	}
+	require.Equal(t, 1+groupCount, countReads())
+	require.Equal(t, 1, countReads())
+	cluster.revocations.revoked = append(cluster.revocations.revoked, buildFingerprint(0))
+	require.Equal(t, 2+groupCount+groupSize, countReads())
+	for index, root := range roots {
+		require.Equal(t, index == 0, root.isRevoked.Load())
+	}
+}
+
+// cutOffOperator is an operator whose earlier certificates a cutoff covers.
+type cutOffOperator struct{ fakeRevocations }
+
+func (*cutOffOperator) GetID() string {
+	return "spiffe://org1.example" + pki.BuildPath(pki.RoleOperator, "a")
+}
+
+func (*cutOffOperator) HasRevokedCertificateSince(context.Context, [][]byte, time.Time) (bool, error) {
+	return true, nil
+}
+
+func TestPollAppliesCutoffOfEachTokensRole(t *testing.T) {
+	for range 10 { // The order of the tokens is random.
+		roots := buildTokensWithLeaves(pki.MaxFingerprintCount, 1)
+		operator := roots[0]
+		checkIdleTokens(t.Context(), roots, time.Hour, func(root *token) revocationReader {
+			if root == operator {
+				return &cutOffOperator{}
+			}
+			return &fakeRevocations{}
+		}, markRevoked)
+		for _, root := range roots {
+			require.Equal(t, root == operator, root.isRevoked.Load())
+		}
+	}
 }
 
 func markRevoked(root *token) { root.isRevoked.Store(true) }
@@ -142,7 +200,7 @@ func TestPollRaisesItsConcurrencyOnlyAtHighQuota(t *testing.T) {
 			cluster := &distantRevocations{roundTrip: 100 * time.Millisecond}
 			cluster.quota.MaxRequestsPerSecond = maxRequestsPerSecond
 			checkIdleTokens(t.Context(), buildIdleTokens(maxWorkloadCount), time.Hour, func(*token) revocationReader { return cluster }, markRevoked)
-			require.Equal(t, maxWorkloadCount, cluster.revocations.askedCount)
+			require.Equal(t, maxWorkloadCount*pki.MaxFingerprintCount, cluster.revocations.askedCount)
 			require.Equal(t, expectedCount, cluster.peakCount, "max_requests_per_second=%d", maxRequestsPerSecond)
 		})
 	}

@@ -43,6 +43,7 @@ type lineageScan struct {
 
 // revocationReader is the part of client.Session that a check needs.
 type revocationReader interface {
+	GetID() string
 	ReadRevocationSequence(ctx context.Context) (uint64, error)
 	HasRevokedCertificateSince(ctx context.Context, fingerprints [][]byte, firstIssuanceTime time.Time) (bool, error)
 	GetQuota(ctx context.Context) (client.QuotaStatus, error)
@@ -57,18 +58,14 @@ func newLineage(fingerprints [][]byte, firstIssuanceTime time.Time) *lineage {
 func (t *token) addToLineage(fingerprints [][]byte, firstIssuanceTime time.Time) {
 	next, isEarlier := newLineage(nil, firstIssuanceTime), false
 	if previous := t.lineage.Load(); previous != nil {
-		next.fingerprints = slices.Clip(previous.fingerprints)
+		next.fingerprints = previous.fingerprints
 		isEarlier = firstIssuanceTime.Before(previous.firstIssuanceTime)
 		if !isEarlier {
 			next.firstIssuanceTime, next.scan = previous.firstIssuanceTime, previous.scan
 		}
 	}
 	previousCount := len(next.fingerprints)
-	for _, added := range fingerprints {
-		if !slices.ContainsFunc(next.fingerprints, func(other []byte) bool { return bytes.Equal(other, added) }) {
-			next.fingerprints = append(next.fingerprints, added)
-		}
-	}
+	next.fingerprints = mergeFingerprints(next.fingerprints, fingerprints)
 	if isEarlier || len(next.fingerprints) > previousCount {
 		t.lineage.Store(next)
 	}

@@ -36,6 +36,8 @@ func (f *fakeRevocations) HasRevokedCertificateSince(
 	}), nil
 }
 
+func (*fakeRevocations) GetID() string { return "spiffe://org1.example/workload" }
+
 func (*fakeRevocations) GetQuota(context.Context) (client.QuotaStatus, error) {
 	return client.QuotaStatus{}, nil
 }
