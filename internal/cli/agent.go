@@ -46,6 +46,8 @@ To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load 
 	flags.StringVar(&agentConfig.TokenDirectory, "token-dir", "", "write a token for each of those workloads to `DIR`")
 	flags.StringArrayVar(&agentConfig.Mounts, "mount", nil, "add a mount, as `PATH=COMPANY[/NAMESPACE[/PREFIX]]`; may be repeated")
 	flags.StringArrayVar(&agentConfig.DatabaseMounts, "database-mount", nil, "serve PATH/static-creds/NAME, as `PATH=COMPANY/NAMESPACE[/PREFIX]` (default database=COMPANY/default); may be repeated")
+	flags.BoolVar(&agentConfig.AllowsImportedCAS, "allow-imported-cas", false,
+		"accept a cas with Vault's number of a version that was imported after a restore")
 	flags.DurationVar(&agentConfig.PollInterval, "poll-interval", agent.DefaultPollInterval, "tell polling clients, such as Vault Agent, to read a secret again after this time; 0 leaves it to them")
 	flags.StringVar(&agentConfig.TLSCertificatePath, "tls-cert", "", "serve HTTPS with the certificate in `FILE`")
 	flags.StringVar(&agentConfig.TLSKeyPath, "tls-key", "", "`FILE` with the private key of --tls-cert")

@@ -70,6 +70,9 @@ type Config struct {
 	DatabaseMounts []string
 	// PollInterval, unless zero, is after how long polling clients are told to read a secret again.
 	PollInterval time.Duration
+	// AllowsImportedCAS accepts a cas with the low number of a version that was imported after a restore. It is off because
+	// a cas from the lost history would match too. Turn it on once no client holds such a number (journal 1240).
+	AllowsImportedCAS bool
 	// LoginLimit bounds the logged-in workloads, or the cached sessions of batch tokens. 0 selects the maximum.
 	LoginLimit int
 	// Timeout bounds a read, one page of a list, and a write until it is sent.

@@ -16,7 +16,14 @@ const (
 	maxConflictCount = 1000
 	// absentVersion is a native version number that no key has.
 	absentVersion = math.MaxUint64
+	// minRestoredVersion is below the floor of every restore, which is a time in Unix microseconds, and above any
+	// number of puts.
+	minRestoredVersion = 1 << 50
 )
+
+var errAmbiguousCAS = newBadRequestError("check-and-set refused: that version was imported after a restore, which may " +
+	"have lost another version with the same number; write the key once without cas or with `heptad kv put`, " +
+	"or start the agent with --allow-imported-cas")
 
 // repeatAfterConflict calls readAndCommit until none of its conditions fails.
 func (c *call) repeatAfterConflict(readAndCommit func() error) error {
@@ -49,8 +56,22 @@ func (c *call) resolveExpectedVersion(version uint64) (uint64, error) {
 	case metadata.GetVaultVersion(metadata.CurrentVersion) != version:
 		return absentVersion, nil // The replicas still check write access first.
 	default:
-		return metadata.CurrentVersion, nil
+		return metadata.CurrentVersion, c.checkUnambiguousVersion(&metadata, version)
 	}
+}
+
+// checkUnambiguousVersion refuses a cas that equals the current version if an import has given that Vault's number
+// after a restore. The caller may know the number from the lost history.
+func (c *call) checkUnambiguousVersion(metadata *client.KeyMetadata, version uint64) error {
+	hasLowNumber := metadata.BaseVersion >= minRestoredVersion && version < minRestoredVersion
+	if c.agent.config.AllowsImportedCAS || !hasLowNumber || metadata.GetVaultVersion(metadata.CurrentVersion) != version {
+		return nil
+	}
+	isImported := func(info client.VersionInfo) bool { return info.ImportID != 0 }
+	if metadata.ImportID != 0 || slices.ContainsFunc(metadata.Versions, isImported) {
+		return errAmbiguousCAS
+	}
+	return nil
 }
 
 // resolveVersions returns the native numbers of those versions that the key retains, and the conditions under which

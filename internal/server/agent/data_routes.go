@@ -215,9 +215,9 @@ func computePatchBytes(patchBytes int64, valueBytes int) int64 { return patchByt
 // it has read, and a writtenVersion of 0 if that has no value.
 func (c *call) commitPatch(patch []byte, expectedVersion *int64) (previous client.Secret, writtenVersion uint64, err error) {
 	secret, hasValue, err := c.readSecret(0)
-	if err == nil && expectedVersion == nil {
+	if err == nil && (expectedVersion == nil || secret.BaseVersion >= minRestoredVersion) {
 		// The put below has an expected version, so the replicas do not apply cas_required to it.
-		err = c.checkPatchAllowed(nil)
+		err = c.checkPatchAllowed(expectedVersion)
 	}
 	switch {
 	case err != nil:
@@ -255,6 +255,8 @@ func (c *call) checkPatchAllowed(expectedVersion *int64) error {
 		return errCASRequired
 	case metadata.CurrentVersion == 0 && getOrZero(expectedVersion) != 0:
 		return errCASMismatch
+	case getOrZero(expectedVersion) != 0:
+		return c.checkUnambiguousVersion(&metadata, uint64(*expectedVersion))
 	}
 	return nil
 }

@@ -18,11 +18,17 @@ func (d *drill) requireOnlyImportedVersionsAreLow(session *client.Session, floor
 	t, ctx := d.t, endtoend.NewContext(d.t)
 	_, err := session.Commit(ctx, client.NewPut(key, []byte("one")).WithImportID(1), client.NewPut(key, []byte("two")).WithImportID(2))
 	require.NoError(t, err)
-	caller := agenttest.StartAgent(t, agent.Config{
+	agentConfig := agent.Config{
 		ClientConfigPath: d.Companies[0].ClientConfigPath, Timeout: endtoend.OperationTimeout, SettleTimeout: endtoend.OperationTimeout,
-	})
+	}
 	const body = `{"data": {"value": "new"}, "options": {"cas": %d}}`
-	written := caller.Require(t, http.StatusOK, http.MethodPut, path, fmt.Sprintf(body, 2))
+	caller := agenttest.StartAgent(t, agentConfig)
+	for _, method := range []string{http.MethodPut, http.MethodPatch} {
+		refusal := caller.Require(t, http.StatusBadRequest, method, path, fmt.Sprintf(body, 2))
+		require.Contains(t, string(refusal.Body), "--allow-imported-cas")
+	}
+	agentConfig.AllowsImportedCAS = true
+	written := agenttest.StartAgent(t, agentConfig).Require(t, http.StatusOK, http.MethodPut, path, fmt.Sprintf(body, 2))
 	require.Equal(t, fmt.Sprint(floor+3), written.GetJSON(t, "data.version"))
 
 	caller.Require(t, http.StatusBadRequest, http.MethodPut, path, fmt.Sprintf(body, 3))
