@@ -14,6 +14,25 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
+func TestClusterOutlastsFlippedBitInEveryKeyAndOwnerFile(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.requireRoundTrip("saved")
+	for member, company := range c.Companies {
+		current := filepath.Join(company.Replica.DataDirectory, "current")
+		paths, err := filepath.Glob(filepath.Join(current, "keys/*.key"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range append(paths, filepath.Join(current, "OWNER")) {
+			disktest.FlipBit(t, vfs.Default, path, 30)
+		}
+		require.NoError(t, c.replicas[member].stop())
+	}
+	for member := range c.Companies {
+		c.startReplica(member, replica.NewDependencies())
+	}
+	c.requireRoundTrip("later")
+}
+
 func TestClusterOutlastsFlippedBitInMoreThanFaultCountLogs(t *testing.T) {
 	c := startCluster(t, time.Hour)
 	c.requireRoundTrip("saved")

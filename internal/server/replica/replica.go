@@ -230,6 +230,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	}
 	workers.Go(func() { disk.store.RunErasure(ctx) })
 	workers.Go(func() { disk.store.RunFileScrub(ctx) })
+	workers.Go(func() { r.scrubDirectory(ctx, disk.directory) })
 	workers.Go(func() { r.reportPositions(ctx) })
 	if isAwaitingIssuers {
 		workers.Go(func() { r.waitForAllIssuers(ctx) })

@@ -62,8 +62,11 @@ type Directory struct {
 	lock  io.Closer
 	owner Owner
 	// version is that of the owner file.
-	version  uint32
-	keyMutex sync.Mutex
+	version uint32
+
+	// fileMutex guards the owner file, the key files and fileContents, which has their correct contents by path.
+	fileMutex    sync.Mutex
+	fileContents map[string][]byte
 }
 
 // OpenDirectory locks the data directory at path. It creates a missing or empty one for owner, and
@@ -78,6 +81,7 @@ func OpenDirectory(fileSystem vfs.FS, path string, owner Owner) (*Directory, err
 		return nil, err
 	}
 	directory := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName), lock: lock, owner: owner}
+	directory.fileContents = map[string][]byte{}
 	if err := directory.initializeLayout(owner); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", path, err), lock.Close())
 	}
@@ -133,7 +137,12 @@ func (d *Directory) pinOwner(owner Owner) error {
 		return fmt.Errorf("%w: it has member=%q cluster=%s, expected member=%q cluster=%s",
 			ErrWrongOwner, stored.Member, stored.ClusterID, owner.Member, owner.ClusterID)
 	}
+	d.fileContents[d.joinPath(ownerFileName)] = encodeOwner(owner, version)
 	return nil
+}
+
+func encodeOwner(owner Owner, version uint32) []byte {
+	return diskfile.EncodeEnvelope(ownerMagic, version, append(owner.ClusterID[:], owner.Member...))
 }
 
 func readOwner(fileSystem vfs.FS, currentPath string) (owner Owner, version uint32, err error) {
@@ -162,11 +171,13 @@ func (d *Directory) UpgradeFormat() error {
 	if d.version == ownerVersion {
 		return nil
 	}
-	content := diskfile.EncodeEnvelope(ownerMagic, ownerVersion, append(d.owner.ClusterID[:], d.owner.Member...))
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
+	content := encodeOwner(d.owner, ownerVersion)
 	if err := diskfile.WriteFileAtomically(d.fileSystem, d.joinPath(ownerFileName), content); err != nil {
 		return err
 	}
-	d.version = ownerVersion
+	d.version, d.fileContents[d.joinPath(ownerFileName)] = ownerVersion, content
 	return nil
 }
 

@@ -64,7 +64,7 @@ func ListMovedNames(fileSystem vfs.FS, path string) ([]string, error) {
 // of movedName a readable key, but neither that one nor a later generation. It would if the current data were a copy from before the move.
 func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte) bool {
 	current := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName)}
-	key, err := current.readSigningKey(current.getKeyPath(publicKey))
+	key, _, err := current.readSigningKey(current.getKeyPath(publicKey))
 	if err != nil {
 		return false
 	}
@@ -73,7 +73,7 @@ func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte
 	hasReadableKey := false
 	for _, name := range names {
 		movedPath := moved.joinPath(keyDirectoryName, name)
-		movedKey, err := moved.readSigningKey(movedPath)
+		movedKey, _, err := moved.readSigningKey(movedPath)
 		if movedPath == moved.getKeyPath(publicKey) || err == nil && movedKey.Generation > key.Generation {
 			return false
 		}
@@ -87,7 +87,7 @@ func HasOnlyKeysBefore(fileSystem vfs.FS, path, movedName string, generation uin
 	moved := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, movedName)}
 	names, _ := fileSystem.List(moved.joinPath(keyDirectoryName)) // The damage may include the keys.
 	for _, name := range names {
-		if key, err := moved.readSigningKey(moved.joinPath(keyDirectoryName, name)); err != nil || key.Generation >= generation {
+		if key, _, err := moved.readSigningKey(moved.joinPath(keyDirectoryName, name)); err != nil || key.Generation >= generation {
 			return false
 		}
 	}

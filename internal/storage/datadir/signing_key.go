@@ -40,17 +40,23 @@ func (d *Directory) SaveSigningKey(key SigningKey) error {
 	if len(key.PrivateKey) != ed25519.PrivateKeySize || len(key.Chain.GetCertificates()) == 0 {
 		return errors.New("signing key needs an Ed25519 private key and a certificate chain")
 	}
-	d.keyMutex.Lock()
-	defer d.keyMutex.Unlock()
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
 	payload := slices.Concat(binary.LittleEndian.AppendUint64(nil, key.Generation), key.PrivateKey.Seed(), wire.Encode(key.Chain))
-	return diskfile.WriteFileAtomically(d.fileSystem, d.getKeyPath(key.PrivateKey[ed25519.SeedSize:]), diskfile.EncodeEnvelope(keyMagic, diskfile.FormatVersion, payload))
+	path := d.getKeyPath(key.PrivateKey[ed25519.SeedSize:])
+	content := diskfile.EncodeEnvelope(keyMagic, diskfile.FormatVersion, payload)
+	if err := diskfile.WriteFileAtomically(d.fileSystem, path, content); err != nil {
+		return err
+	}
+	d.fileContents[path] = content
+	return nil
 }
 
 // LoadSigningKeys returns all keys, ordered by public key. It erases what an interrupted save or
 // erase has left.
 func (d *Directory) LoadSigningKeys() ([]SigningKey, error) {
-	d.keyMutex.Lock()
-	defer d.keyMutex.Unlock()
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
 	names, err := d.fileSystem.List(d.joinPath(keyDirectoryName))
 	if err != nil {
 		return nil, err
@@ -65,41 +71,43 @@ func (d *Directory) LoadSigningKeys() ([]SigningKey, error) {
 				return nil, err
 			}
 		case strings.HasSuffix(name, keySuffix):
-			key, err := d.readSigningKey(path)
+			key, content, err := d.readSigningKey(path)
 			if err != nil {
 				return nil, fmt.Errorf("signing key file %s: %w", path, err)
 			}
-			keys = append(keys, key)
+			keys, d.fileContents[path] = append(keys, key), content
 		}
 	}
 	// A killed process may have renamed a key file without syncing the directory.
 	return keys, diskfile.SyncDirectory(d.fileSystem, d.joinPath(keyDirectoryName))
 }
 
-func (d *Directory) readSigningKey(path string) (SigningKey, error) {
-	data, err := diskfile.ReadFile(d.fileSystem, path)
+func (d *Directory) readSigningKey(path string) (key SigningKey, data []byte, err error) {
+	data, err = diskfile.ReadFile(d.fileSystem, path)
 	if err != nil {
-		return SigningKey{}, err
+		return SigningKey{}, nil, err
 	}
 	payload, _, err := diskfile.DecodeEnvelope(keyMagic, data)
 	if err != nil {
-		return SigningKey{}, err
+		return SigningKey{}, nil, err
 	}
 	const chainOffset = generationBytes + ed25519.SeedSize
 	chain := new(wire.CertificateChain)
 	if len(payload) < chainOffset || chain.UnmarshalVT(payload[chainOffset:]) != nil {
-		return SigningKey{}, fmt.Errorf("%w: payload is malformed", diskfile.ErrCorrupt)
+		return SigningKey{}, nil, fmt.Errorf("%w: payload is malformed", diskfile.ErrCorrupt)
 	}
 	privateKey := ed25519.NewKeyFromSeed(payload[generationBytes:chainOffset])
-	return SigningKey{PrivateKey: privateKey, Chain: chain, Generation: binary.LittleEndian.Uint64(payload)}, nil
+	return SigningKey{PrivateKey: privateKey, Chain: chain, Generation: binary.LittleEndian.Uint64(payload)}, data, nil
 }
 
 // EraseSigningKey durably overwrites and removes a key (M2). An absent key is not an error.
 func (d *Directory) EraseSigningKey(publicKey []byte) error {
-	d.keyMutex.Lock()
-	defer d.keyMutex.Unlock()
+	d.fileMutex.Lock()
+	defer d.fileMutex.Unlock()
 	// The rename comes first, or a crash would leave a key file that looks corrupt.
 	path := d.getKeyPath(publicKey)
+	clear(d.fileContents[path])
+	delete(d.fileContents, path)
 	if err := diskfile.RenameDurably(d.fileSystem, path, path+diskfile.TemporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

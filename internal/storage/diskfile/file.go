@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
 	"syscall"
 	"time"
 
@@ -96,6 +97,20 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	}
 	data := make([]byte, info.Size())
 	return data, ReadAt(file, data, 0)
+}
+
+// VerifyEnvelopeOnDisk returns ErrCorrupt unless the synced file at path starts with a valid envelope that has the magic
+// of expected. It bypasses the page cache.
+func VerifyEnvelopeOnDisk(fileSystem vfs.FS, path string, expected []byte) error {
+	if file, err := fileSystem.Open(path); err == nil { // Otherwise ReadFile fails too.
+		DropCachedPages(file)
+		_ = file.Close()
+	}
+	data, err := ReadFile(fileSystem, path)
+	if err == nil {
+		_, _, _, err = DecodeEnvelopeUpTo(string(expected[:magicBytes]), math.MaxUint32, data)
+	}
+	return err
 }
 
 // ReadAt fills data from offset. It returns ErrUnreadable if the disk keeps reporting EIO, as it does for a bad sector
