@@ -60,7 +60,8 @@ func (e *executor) countOwnProposals(record *wire.MembershipRecord) (proposalCou
 // executeApprove checks a change at every approval, so that an impossible one fails at its first.
 func (e *executor) executeApprove(record *wire.MembershipRecord, approve *wire.Approve, result *wire.OperationResult) wire.Code {
 	var change wire.ClusterChange
-	if len(approve.GetChange()) > wire.MaxClusterChangeBytes || change.UnmarshalVTUnsafe(approve.GetChange()) != nil || change.Kind == nil {
+	encoded := e.rules.HideLaterFields(approve.GetChange(), &change)
+	if len(encoded) > wire.MaxClusterChangeBytes || change.UnmarshalVTUnsafe(encoded) != nil || change.Kind == nil {
 		return wire.Code_CODE_INVALID
 	}
 	if approve.DecisionCounter != record.DecisionCounter {
@@ -118,9 +119,9 @@ func (e *executor) prepareChange(record *wire.MembershipRecord, change *wire.Clu
 }
 
 // describeProposal completes the audit entry of an approval or a withdrawal.
-func describeProposal(entry *wire.AuditEntry, encoded []byte) {
+func (e *executor) describeProposal(entry *wire.AuditEntry, encoded []byte) {
 	var change wire.ClusterChange
-	if change.UnmarshalVTUnsafe(encoded) == nil && change.Kind != nil {
+	if change.UnmarshalVTUnsafe(e.rules.HideLaterFields(encoded, &change)) == nil && change.Kind != nil {
 		entry.Target = membership.GetChangedCompany(&change)
 		entry.Detail += fmt.Sprintf(" change=%s proposal=%s", getKindName(&change), membership.ComputeProposalID(encoded))
 	}

@@ -212,7 +212,7 @@ func (e *executor) auditCommand(encoded []byte, result *wire.Result) {
 		wire.Code_CODE_OK: "applied", wire.Code_CODE_DEFERRED: "deferred", wire.Code_CODE_APPROVAL_PENDING: "pending",
 	}[result.Code]
 	var command wire.MembershipCommand
-	if !hasEffect || command.UnmarshalVTUnsafe(encoded) != nil {
+	if !hasEffect || e.rules.Decode(encoded, &command) != nil {
 		return
 	}
 	entry := &wire.AuditEntry{Action: getKindName(&command), Detail: "outcome=" + outcome}
@@ -231,9 +231,10 @@ func (e *executor) auditCommand(encoded []byte, result *wire.Result) {
 			entry.Action = "lift_suspension"
 		}
 	case *wire.MembershipCommand_Approve:
-		describeProposal(entry, kind.Approve.Change)
+		e.describeProposal(entry, kind.Approve.Change)
 	case *wire.MembershipCommand_Withdraw:
-		if describeProposal(entry, kind.Withdraw.GetChange()); len(kind.Withdraw.GetChange()) == 0 && e.rules.Has(rules.PendingSuspensions) {
+		e.describeProposal(entry, kind.Withdraw.GetChange())
+		if len(kind.Withdraw.GetChange()) == 0 && e.rules.Has(rules.PendingSuspensions) {
 			entry.Target = e.getCompanyName(int(kind.Withdraw.GetMember()))
 			entry.Detail += fmt.Sprintf(" change=suspend is_lift=%t", kind.Withdraw.GetIsLift())
 		}

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -24,6 +23,5 @@ func TestEarlierBlockIgnoresFieldNumbersOfLaterRevision(t *testing.T) {
 		return execution.HasAdmissionChanged
 	}
 	require.True(t, revokeWithField(unusedField))
-	isRevoked := revokeWithField(laterField)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, isRevoked) })
+	require.True(t, revokeWithField(laterField))
 }

@@ -28,7 +28,8 @@ func cutFirstField(encoded []byte) (content, rest []byte) {
 // decodeOperations returns the operations of a transaction, which are valid until the next call.
 func (s *singlePut) decodeOperations(encoded []byte, revision rules.Revision) ([]*wire.Operation, error) {
 	operation, laterOperations := cutFirstField(encoded)
-	if put, laterFields := cutFirstField(operation); put != nil && len(laterOperations)+len(laterFields) == 0 {
+	put, laterFields := cutFirstField(operation)
+	if revision == rules.Current && put != nil && len(laterOperations)+len(laterFields) == 0 {
 		if s.put = (wire.Put{}); s.put.UnmarshalVTUnsafe(put) == nil && s.put.ProtoReflect().GetUnknown() == nil {
 			s.kind.Put, s.operation.Kind, s.operations[0] = &s.put, &s.kind, &s.operation
 			return s.operations[:], nil

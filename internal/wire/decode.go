@@ -32,14 +32,20 @@ type BoundedMessage interface {
 // computes the size of the decoded form, without allocating, and refuses one above the limit. The message's
 // fields alias encoded, which must not change afterwards. Sub-messages that are already set are reused.
 func DecodeBounded(encoded []byte, message BoundedMessage) error {
-	return decodeWithinLimit(encoded, message, min(baseDecodedBytes+maxSmallExpansion*len(encoded), largeBaseDecodedBytes+maxLargeExpansion*len(encoded)))
+	return DecodeBoundedBySchema(encoded, message, nil)
+}
+
+// DecodeBoundedBySchema is DecodeBounded with the decoded size that the release of schema computed.
+func DecodeBoundedBySchema(encoded []byte, message BoundedMessage, schema Schema) error {
+	limit := min(baseDecodedBytes+maxSmallExpansion*len(encoded), largeBaseDecodedBytes+maxLargeExpansion*len(encoded))
+	return decodeWithinLimit(encoded, message, schema, limit)
 }
 
 // decodeWithinLimit requires maxDecodedBytes >= baseDecodedBytes.
-func decodeWithinLimit(encoded []byte, message BoundedMessage, maxDecodedBytes int) error {
+func decodeWithinLimit(encoded []byte, message BoundedMessage, schema Schema, maxDecodedBytes int) error {
 	if len(encoded) > maxUncheckedBytes {
 		descriptor := message.ProtoReflect().Descriptor()
-		remaining, err := getLayout(descriptor).chargeFields(encoded, maxDecodedBytes)
+		remaining, err := getLayout(descriptor, schema).chargeFields(encoded, maxDecodedBytes)
 		if err != nil {
 			return fmt.Errorf("decode %s: %w", descriptor.Name(), err)
 		}

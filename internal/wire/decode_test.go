@@ -67,7 +67,7 @@ func TestEveryRepeatedFieldIsBounded(t *testing.T) {
 				for _, number := range slices.Backward(path) {
 					encoded = encodeBytesField(number, encoded)
 				}
-				err := decodeWithinLimit(encoded, messageType.New().Interface().(BoundedMessage), maxDecodedBytes)
+				err := decodeWithinLimit(encoded, messageType.New().Interface().(BoundedMessage), nil, maxDecodedBytes)
 				require.ErrorIs(t, err, ErrDecodedSize, "%s in %s", field.FullName(), messageType.Descriptor().Name())
 			}
 		}
@@ -83,8 +83,9 @@ func TestLayoutsCoverTheGeneratedTypes(t *testing.T) {
 	}
 	visitMessageTypes(t, func(messageType protoreflect.MessageType) {
 		descriptor := messageType.Descriptor()
-		require.LessOrEqual(t, int(reflect.TypeOf(messageType.Zero().Interface()).Elem().Size()), computeStructBytes(descriptor)+sliceHeaderBytes, descriptor.Name())
-		for number, entry := range getLayout(descriptor) {
+		require.LessOrEqual(t, int(reflect.TypeOf(messageType.Zero().Interface()).Elem().Size()),
+			computeStructBytes(descriptor, nil)+sliceHeaderBytes, descriptor.Name())
+		for number, entry := range getLayout(descriptor, nil) {
 			require.LessOrEqual(t, entry.allocatedBytes*maxUncheckedBytes/minFieldBytes, baseDecodedBytes, descriptor.Name())
 			if entry.isPackable {
 				require.NotContains(t, fixedKinds, descriptor.Fields().ByNumber(protowire.Number(number)).Kind(), descriptor.Name())
@@ -97,9 +98,11 @@ func TestLayoutsCoverTheGeneratedTypes(t *testing.T) {
 func TestUnusualEncodingsHideNoElements(t *testing.T) {
 	const elementCount = 1 << 18
 	overlongTag := append(protowire.AppendVarint(nil, 1<<35|1<<3|uint64(protowire.BytesType)), 0)
-	require.ErrorIs(t, decodeWithinLimit(bytes.Repeat(overlongTag, elementCount), &Transaction{}, baseDecodedBytes), ErrDecodedSize)
+	require.ErrorIs(t, decodeWithinLimit(bytes.Repeat(overlongTag, elementCount), &Transaction{}, nil, baseDecodedBytes),
+		ErrDecodedSize)
 	require.ErrorIs(t, DecodeBounded(bytes.Repeat(encodeBytesField(1, nil), elementCount), &Operation{}), ErrDecodedSize, "one oneof field, repeated")
-	require.ErrorIs(t, decodeWithinLimit(encodeBytesField(99, make([]byte, baseDecodedBytes)), &Operation{}, baseDecodedBytes), ErrDecodedSize, "unknown field")
+	require.ErrorIs(t, decodeWithinLimit(encodeBytesField(99, make([]byte, baseDecodedBytes)),
+		&Operation{}, nil, baseDecodedBytes), ErrDecodedSize, "unknown field")
 
 	// The unfinished number takes the key's tag, so the generated decoder would read the key as fields.
 	const keyField, versionsField = 1, 2
@@ -170,7 +173,7 @@ func FuzzDecodeBounded(fuzz *testing.F) {
 	fuzz.Add(Encode(&Receipt{Proof: &ResultProof{MerklePath: [][]byte{{1}}, Executed: &Executed{Sequence: 1}}, Signatures: []*MemberSignature{{Member: 1}}}))
 	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
 		message := &Receipt{}
-		remaining, err := getLayout(message.ProtoReflect().Descriptor()).chargeFields(encoded, math.MaxInt32)
+		remaining, err := getLayout(message.ProtoReflect().Descriptor(), nil).chargeFields(encoded, math.MaxInt32)
 		if message.UnmarshalVTUnsafe(encoded) == nil {
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, math.MaxInt32-remaining, sliceHeaderBytes*(len(message.Signatures)+len(message.GetProof().GetMerklePath())))

@@ -33,30 +33,48 @@ type fieldLayout struct {
 // messageLayout is indexed by field number.
 type messageLayout []fieldLayout
 
-var layoutsByDescriptor sync.Map
+// Schema is a comparable value that selects the fields which an earlier release knew. Nil selects all.
+type Schema interface {
+	HasField(field protoreflect.FieldDescriptor) bool
+}
 
-func getLayout(descriptor protoreflect.MessageDescriptor) messageLayout {
-	layout, isCached := layoutsByDescriptor.Load(descriptor)
+type layoutKey struct {
+	descriptor protoreflect.MessageDescriptor
+	schema     Schema
+}
+
+var layoutsByKey sync.Map
+
+func getLayout(descriptor protoreflect.MessageDescriptor, schema Schema) messageLayout {
+	layout, isCached := layoutsByKey.Load(layoutKey{descriptor, schema})
 	if !isCached {
-		layout, _ = layoutsByDescriptor.LoadOrStore(descriptor, buildLayout(descriptor, 0))
+		layout, _ = layoutsByKey.LoadOrStore(layoutKey{descriptor, schema}, buildLayout(descriptor, schema, 0))
 	}
 	return layout.(messageLayout)
 }
 
-func buildLayout(descriptor protoreflect.MessageDescriptor, depth int) messageLayout {
+func listFields(descriptor protoreflect.MessageDescriptor, schema Schema) (fields []protoreflect.FieldDescriptor) {
+	for index := range descriptor.Fields().Len() {
+		if field := descriptor.Fields().Get(index); schema == nil || schema.HasField(field) {
+			fields = append(fields, field)
+		}
+	}
+	return fields
+}
+
+func buildLayout(descriptor protoreflect.MessageDescriptor, schema Schema, depth int) messageLayout {
 	if depth > maxNestingDepth {
 		panic("message type " + descriptor.FullName() + " is recursive or nested too deeply")
 	}
 	layout := messageLayout{} // Not nil, even without fields.
-	for index := range descriptor.Fields().Len() {
-		field := descriptor.Fields().Get(index)
+	for _, field := range listFields(descriptor, schema) {
 		entry := fieldLayout{isKnown: true, isPackable: field.IsPacked()}
 		if field.Cardinality() == protoreflect.Repeated || field.ContainingOneof() != nil {
 			entry.allocatedBytes = getValueBytes(field)
 		}
 		if child := field.Message(); child != nil {
-			entry.allocatedBytes += computeStructBytes(child)
-			entry.message = buildLayout(child, depth+1)
+			entry.allocatedBytes += computeStructBytes(child, schema)
+			entry.message = buildLayout(child, schema, depth+1)
 		}
 		for len(layout) <= int(field.Number()) {
 			layout = append(layout, fieldLayout{})
@@ -77,10 +95,10 @@ func getValueBytes(field protoreflect.FieldDescriptor) int {
 	}
 }
 
-func computeStructBytes(descriptor protoreflect.MessageDescriptor) int {
+func computeStructBytes(descriptor protoreflect.MessageDescriptor, schema Schema) int {
 	byteCount := messageHeaderBytes + descriptor.Oneofs().Len()*2*wordBytes
-	for index := range descriptor.Fields().Len() {
-		switch field := descriptor.Fields().Get(index); {
+	for _, field := range listFields(descriptor, schema) {
+		switch {
 		case field.Cardinality() == protoreflect.Repeated:
 			byteCount += sliceHeaderBytes
 		case field.ContainingOneof() == nil:

@@ -41,7 +41,7 @@ func DecodePeerMessage(frame []byte) (*PeerMessage, error) {
 	err := checkFrameSize(frame)
 	if err == nil {
 		// Even the longest message has few elements, because its blocks and chunks stay encoded.
-		err = decodeWithinLimit(frame, message, baseDecodedBytes)
+		err = decodeWithinLimit(frame, message, nil, baseDecodedBytes)
 	}
 	if err == nil {
 		err = checkRetainedFrame(message, len(frame))

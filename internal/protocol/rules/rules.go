@@ -3,7 +3,8 @@
 // A block executes under the revision that it stores, in every later build, because its outcomes may have been
 // confirmed. So each change to execution is a Feature of Current, and the code keeps the earlier behavior.
 // Until the switch, the previous release executes the same blocks and answers the same queries. So a new field,
-// operation or query must behave as an unknown one under the revisions that lack its Feature.
+// operation or query must behave as an unknown one under the revisions that lack its Feature. For a write, list it in
+// fieldFeatures.
 package rules
 
 import "github.com/rivenmoor/heptad/internal/wire"
@@ -126,8 +127,9 @@ func (r Revision) Has(feature Feature) bool { return r >= Revision(feature) }
 
 // Decode decodes a part of a block of this revision. The message's fields alias encoded.
 func (r Revision) Decode(encoded []byte, message wire.BoundedMessage) error {
+	encoded = r.HideLaterFields(encoded, message)
 	if !r.Has(BoundedDecoding) {
 		return message.UnmarshalVTUnsafe(encoded)
 	}
-	return wire.DecodeBounded(encoded, message)
+	return wire.DecodeBoundedBySchema(encoded, message, r)
 }
