@@ -70,8 +70,8 @@ type Config struct {
 	DatabaseMounts []string
 	// PollInterval, unless zero, is after how long polling clients are told to read a secret again.
 	PollInterval time.Duration
-	// AllowsImportedCAS accepts a cas with the low number of a version that was imported after a restore. It is off because
-	// a cas from the lost history would match too. Turn it on once no client holds such a number (journal 1240).
+	// AllowsImportedCAS accepts a cas with the low number of a version that was imported after a restore. It is off
+	// because a cas from the lost history would match too. Turn it on once no client holds such a number (journal 1240).
 	AllowsImportedCAS bool
 	// LoginLimit bounds the logged-in workloads, or the cached sessions of batch tokens. 0 selects the maximum.
 	LoginLimit int

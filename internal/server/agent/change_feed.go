@@ -170,7 +170,8 @@ func (f *changeFeed) listTargets(ctx context.Context, company string) (targetsBy
 	return targetsByNamespace, err
 }
 
-// addWatch watches target unless a watch covers it. The new watch continues those inside it, and a denied one around it.
+// addWatch watches target unless a watch covers it. The new watch continues those inside it, and a denied
+// one around it.
 func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cursor) error {
 	if f.isWatched(target) {
 		return nil

@@ -21,8 +21,8 @@ const (
 	minRestoredVersion = 1 << 50
 )
 
-var errAmbiguousCAS = newBadRequestError("check-and-set refused: that version was imported after a restore, which may " +
-	"have lost another version with the same number; write the key once without cas or with `heptad kv put`, " +
+var errAmbiguousCAS = newBadRequestError("check-and-set refused: that version was imported after a restore, " +
+	"which may have lost another version with the same number; write the key once without cas or with `heptad kv put`, " +
 	"or start the agent with --allow-imported-cas")
 
 // repeatAfterConflict calls readAndCommit until none of its conditions fails.

@@ -44,7 +44,9 @@ func startFeedWatch(
 
 // forwardChanges waits for the end of predecessors, and then sends the changes that those have not sent. It returns the
 // error that has ended the watch.
-func (w *feedWatch) forwardChanges(ctx context.Context, predecessors []*feedWatch, batches chan<- []client.Change) error {
+func (w *feedWatch) forwardChanges(
+	ctx context.Context, predecessors []*feedWatch, batches chan<- []client.Change,
+) error {
 	defer close(w.done)
 	defer w.watcher.Close()
 	for _, predecessor := range predecessors {

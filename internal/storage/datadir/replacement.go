@@ -87,7 +87,8 @@ func HasOnlyKeysBefore(fileSystem vfs.FS, path, movedName string, generation uin
 	moved := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, movedName)}
 	names, _ := fileSystem.List(moved.joinPath(keyDirectoryName)) // The damage may include the keys.
 	for _, name := range names {
-		if key, _, err := moved.readSigningKey(moved.joinPath(keyDirectoryName, name)); err != nil || key.Generation >= generation {
+		key, _, err := moved.readSigningKey(moved.joinPath(keyDirectoryName, name))
+		if err != nil || key.Generation >= generation {
 			return false
 		}
 	}

@@ -99,8 +99,8 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return data, ReadAt(file, data, 0)
 }
 
-// VerifyEnvelopeOnDisk returns ErrCorrupt unless the synced file at path starts with a valid envelope that has the magic
-// of expected. It bypasses the page cache.
+// VerifyEnvelopeOnDisk returns ErrCorrupt unless the synced file at path starts with a valid envelope that has the
+// magic of expected. It bypasses the page cache.
 func VerifyEnvelopeOnDisk(fileSystem vfs.FS, path string, expected []byte) error {
 	if file, err := fileSystem.Open(path); err == nil { // Otherwise ReadFile fails too.
 		DropCachedPages(file)
