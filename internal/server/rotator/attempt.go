@@ -26,10 +26,11 @@ type Attempt struct {
 	credrotation.Attempt
 	credential *Credential
 	snapshot   snapshot
-	// request.FencingToken is the version of the record that StepLock has saved.
-	request engine.Request
-	engine  engine.Engine
-	fence   engine.Fence
+	// lockVersion is the version of the record that StepLock has saved.
+	lockVersion uint64
+	request     engine.Request
+	engine      engine.Engine
+	fence       engine.Fence
 	// releases undo what StepFence has acquired.
 	releases []func()
 }
@@ -55,7 +56,7 @@ func (a *Attempt) RunStep(ctx context.Context) {
 	var err error
 	switch a.Step {
 	case credrotation.StepLock:
-		a.request.FencingToken, err = a.saveRecord(ctx, a.LockedRecord, a.snapshot.state.CurrentVersion)
+		err = a.acquireLock(ctx)
 	case credrotation.StepFence:
 		err = a.openFence(ctx)
 	case credrotation.StepConfirm:
@@ -69,7 +70,7 @@ func (a *Attempt) RunStep(ctx context.Context) {
 	case credrotation.StepPublish:
 		err = a.publishPassword(ctx)
 	case credrotation.StepUnlock:
-		_, err = a.saveRecord(ctx, a.BuildUnlockedRecord(), a.request.FencingToken)
+		_, err = a.saveRecord(ctx, a.BuildUnlockedRecord(), a.lockVersion)
 	}
 	a.FinishStep(redactError(err, a.LockedRecord.PendingPassword, a.request.Password, strings.TrimSpace(string(a.snapshot.connection.Value))))
 	if a.Step > credrotation.StepLogin {
@@ -87,15 +88,24 @@ func (a *Attempt) releaseDatabase() {
 	a.fence, a.releases = nil, nil
 }
 
-// saveRecord commits record and operations if the record has expectedVersion. It returns the new version.
-func (a *Attempt) saveRecord(ctx context.Context, record credrotation.Record, expectedVersion uint64, operations ...client.Operation) (uint64, error) {
+// acquireLock saves the locked record. Its sequence number is the fencing token, because the record's version
+// restarts under another state_prefix. A successor has read this record, so it locks in a later block.
+func (a *Attempt) acquireLock(ctx context.Context) error {
+	result, err := a.saveRecord(ctx, a.LockedRecord, a.snapshot.state.CurrentVersion)
+	a.lockVersion, a.request.FencingToken = result.Version, result.Sequence
+	return err
+}
+
+// saveRecord commits record and operations if the record has expectedVersion.
+func (a *Attempt) saveRecord(
+	ctx context.Context, record credrotation.Record, expectedVersion uint64, operations ...client.Operation,
+) (client.WriteResult, error) {
 	value, err := json.Marshal(record)
 	if err != nil {
-		return 0, err
+		return client.WriteResult{}, err
 	}
 	put := client.NewPut(a.credential.stateKey, value).WithExpectedVersion(expectedVersion)
-	result, err := a.credential.rotator.session.Commit(ctx, append([]client.Operation{put}, operations...)...)
-	return result.Version, err
+	return a.credential.rotator.session.Commit(ctx, append([]client.Operation{put}, operations...)...)
 }
 
 func (a *Attempt) openFence(ctx context.Context) (err error) {
@@ -127,7 +137,7 @@ func (a *Attempt) openFence(ctx context.Context) (err error) {
 
 func (a *Attempt) confirmLock(ctx context.Context) error {
 	state, err := a.credential.rotator.session.Get(ctx, a.credential.stateKey)
-	if err == nil && state.Version != a.request.FencingToken {
+	if err == nil && state.Version != a.lockVersion {
 		return errLocked
 	}
 	return err
@@ -144,7 +154,7 @@ func (a *Attempt) publishPassword(ctx context.Context) error {
 		update := client.MetadataUpdate{SetCustomMetadata: map[string]string{credrotation.PeriodMetadataName: period}}
 		operations = append(operations, client.NewUpdateMetadata(c.Key, update))
 	}
-	_, err = a.saveRecord(ctx, a.BuildPublishedRecord(value), a.request.FencingToken, operations...)
+	_, err = a.saveRecord(ctx, a.BuildPublishedRecord(value), a.lockVersion, operations...)
 	return err
 }
 

@@ -48,30 +48,52 @@ func (r *Rotator) checkConfiguration(ctx context.Context) error {
 	}
 }
 
-// checkWriteAccess tests one key per prefix by an undelete of a version that cannot exist, which changes nothing.
+// checkWriteAccess tests one key per prefix by a write. A grant can cover a single key, so it also reads the
+// permissions on each other key.
 func (r *Rotator) checkWriteAccess(ctx context.Context) error {
-	type probe struct{ field, key string }
+	type probe struct {
+		field, key  string
+		checkAccess func(ctx context.Context, key string) error
+	}
 	var probes []probe
-	hasProbe := map[string]bool{}
-	for _, c := range r.credentials {
-		for _, candidate := range []probe{{config.FormatRotationField(c.index, "key"), c.Key}, {"state_prefix", c.stateKey}} {
-			if prefix := path.Dir(candidate.key); !hasProbe[prefix] {
-				probes, hasProbe[prefix] = append(probes, candidate), true
-			}
+	hasWriteProbe := map[string]bool{}
+	addProbe := func(field, key string) {
+		checkAccess := r.checkPermissions
+		if prefix := path.Dir(key); !hasWriteProbe[prefix] {
+			checkAccess, hasWriteProbe[prefix] = r.probeWrite, true
 		}
+		probes = append(probes, probe{field, key, checkAccess})
+	}
+	for _, c := range r.credentials {
+		addProbe(config.FormatRotationField(c.index, "key"), c.Key)
+		addProbe("state_prefix", c.stateKey)
 	}
 	return runConcurrently(ctx, probes, maxConcurrentReads, func(ctx context.Context, _ int, p probe) error {
 		ctx, cancel := context.WithTimeout(ctx, r.readTimeout)
 		defer cancel()
-		_, err := r.session.Get(ctx, p.key)
-		if err == nil || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataKey) {
-			_, err = r.session.Commit(ctx, client.NewUndelete(p.key, math.MaxInt64))
-		}
+		err := p.checkAccess(ctx, p.key)
 		if isMisconfigured(err) {
 			return config.NewFieldError(p.field, fmt.Errorf("the rotator needs read-write access to %s in an existing namespace: %w", p.key, err))
 		}
 		return err
 	})
+}
+
+// probeWrite reads key, and undeletes a version that cannot exist, which changes nothing.
+func (r *Rotator) probeWrite(ctx context.Context, key string) error {
+	_, err := r.session.Get(ctx, key)
+	if err == nil || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataKey) {
+		_, err = r.session.Commit(ctx, client.NewUndelete(key, math.MaxInt64))
+	}
+	return err
+}
+
+func (r *Rotator) checkPermissions(ctx context.Context, key string) error {
+	permissions, err := r.session.GetPermissions(ctx, key)
+	if err == nil && permissions&client.PermissionReadWrite != client.PermissionReadWrite {
+		return client.ErrDenied
+	}
+	return err
 }
 
 func checkDatabase(ctx context.Context, _ int, d *database) error {

@@ -44,6 +44,7 @@ func TestCommandEngine(t *testing.T) {
 	runSubtests(t, map[string]func(*testing.T){
 		"FencingToken": f.testFencingToken, "Outage": f.testOutage, "Schedule": f.testSchedule,
 		"FailedLogin": f.testFailedLogin, "WrongConfiguration": f.testWrongStoreConfiguration, "OrdinaryWorkload": f.testOrdinaryWorkload,
+		"NewStatePrefix": f.testNewStatePrefix,
 	})
 }
 
@@ -61,6 +62,17 @@ func (f *fixture) testFencingToken(t *testing.T) {
 	published := f.rotateOnce(t, rotation)
 	require.ErrorContains(t, finishAttempt(t, stopped), "action set: exit status 1")
 	require.Equal(t, published.Password+"\n", readFile(t, filepath.Join(directory, "a.key")))
+}
+
+// testNewStatePrefix relies on providerScript, which refuses a fencing token that has not increased.
+func (f *fixture) testNewStatePrefix(t *testing.T) {
+	configPath := f.writeConfig(t, "", buildCommandRotation("moved", providerScript, t.TempDir()))
+	f.requireRotation(t, configPath, "--all", "--revoke-previous")
+	settings, err := config.LoadRotator(configPath)
+	require.NoError(t, err)
+	settings.StatePrefix = "org1/admin/moved-state/"
+	require.NoError(t, config.Save(configPath, settings))
+	f.requireRotation(t, configPath, "--all", "--revoke-previous")
 }
 
 func (f *fixture) testFailedLogin(t *testing.T) {
@@ -175,6 +187,18 @@ func (f *fixture) testOrdinaryWorkload(t *testing.T) {
 	grantAccess(rotation.ConnectionKey, rotatorID, client.PermissionRead)
 	requireStartError(t, configPath, "state_prefix: the rotator needs read-write access to org1/admin/rotator-state/")
 	grantAccess("org1/admin/rotator-state/org1/default/shared/", rotatorID, client.PermissionReadWrite)
+
+	keyGrantsPath := filepath.Join(directory, "key-grants.toml")
+	writable, readOnly := buildCommandRotation("single/a", "", ""), buildCommandRotation("single/b", "", "")
+	readOnly.Usernames = []string{"c", "d"}
+	require.NoError(t, config.Save(keyGrantsPath, config.Rotator{
+		ClientConfig: "client.toml", StatePrefix: "org1/admin/rotator-state/org1/default/shared/",
+		Rotations: []config.Rotation{writable, readOnly},
+	}))
+	grantAccess("org1/default/single/a", rotatorID, client.PermissionReadWrite)
+	grantAccess("org1/default/single/b", rotatorID, client.PermissionRead)
+	requireStartError(t, keyGrantsPath, "rotation[1].key: the rotator needs read-write access to org1/default/single/b")
+
 	startProcess(t, "heptad", "rotator", "--config", configPath)
 	endtoend.WaitUntil(t, func() error { _, err := consumer.Get(endtoend.NewContext(t), rotation.Key); return err })
 }
