@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -28,12 +29,25 @@ type Result struct {
 // RotateNow rotates credentials concurrently, and calls onResult for each, one call at a time. With
 // revokesPrevious it rotates until none of the earlier passwords is valid. A request that fails after its
 // first step stays in the store, where a running rotator finds it.
+//
+// Administrators finish first, because the other credentials log in with their passwords.
 func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious bool, onResult func(Result)) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var administrators sync.WaitGroup
+	for _, credential := range credentials {
+		if credential.IsAdministrator() {
+			administrators.Add(1)
+		}
+	}
 	results := make(chan Result)
 	for _, credential := range credentials {
 		go func() {
+			if credential.IsAdministrator() {
+				defer administrators.Done()
+			} else {
+				administrators.Wait()
+			}
 			err := credential.rotateNow(ctx, 0, revokesPrevious)
 			if errors.Is(err, client.ErrNoQuorum) { // Each remaining credential would wait for the same timeout.
 				cancel(err)

@@ -46,6 +46,7 @@ func (f engineFixture) testEngine(t *testing.T) {
 	tests := map[string]func(*testing.T){
 		"NamesStayData": f.testNamesStayData, "RevokePrevious": f.testRevokePrevious, "WrongConfiguration": f.testWrongConfiguration,
 		"TwoAdministrators": f.testTwoAdministrators, "RefusedPasswordIsReplaced": f.testRefusedPasswordIsReplaced,
+		"AdministratorRotatesFirst": f.testAdministratorRotatesFirst,
 	}
 	for step := credrotation.StepLock; step <= credrotation.StepPublish; step++ {
 		tests["StopAfter/"+step.String()] = func(t *testing.T) { f.testStopAfterStep(t, step) }
@@ -145,6 +146,17 @@ func (f engineFixture) testTwoAdministrators(t *testing.T) {
 		rotator.RotateNow(t.Context(), []*rotator.Credential{credential}, false, func(result rotator.Result) { require.NoError(t, result.Err) })
 		require.NoError(t, f.server.logIn(t.Context(), f.readPublished(t, dependent.Key)))
 	}
+}
+
+func (f engineFixture) testAdministratorRotatesFirst(t *testing.T) {
+	rotation, dependent := f.createAdministratorRotation(t, "first"), f.server.createRotation(t, "second")
+	dependent.ConnectionKey = rotation.Key
+	f.requireRotation(t, f.writeConfig(t, "", dependent, rotation), "--all")
+	connection, err := f.session.Get(endtoend.NewContext(t), rotation.Key)
+	require.NoError(t, err)
+	lock, err := f.session.GetMetadata(endtoend.NewContext(t), "org1/admin/rotator-state/"+dependent.Key)
+	require.NoError(t, err)
+	require.False(t, lock.Versions[0].CreatedAt.Before(connection.CreatedAt), "the lock precedes the new URL")
 }
 
 func (f engineFixture) testNamesStayData(t *testing.T) {
