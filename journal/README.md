@@ -136,6 +136,7 @@ The logs of changes and reads.
 - [0017](audit/0017-audit-and-quotas.md): Audit logs outside the replicated log, and quotas
 - [0075](audit/0075-audit-cost.md): The cost of the audit logs
 - [0841](audit/0841-classes-of-read-records.md): Classes of read records
+- [1260](audit/1260-streaming-reads.md): Streaming and aggregating reads
 
 ## [Operations](operations/README.md)
 
@@ -143,6 +144,7 @@ Set-up, health checks and releases.
 
 - [0044](operations/0044-operations.md): Genesis signatures, health checks and shutdown
 - [0087](operations/0087-release.md): Release archives and installation
+- [1261](operations/1261-alerts-under-faults.md): Every alert under its fault, and gateway latency
 
 ## [Performance](performance/README.md)
 

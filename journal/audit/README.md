@@ -19,3 +19,4 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [0523-replay-hid-spooled-entries](0523-replay-hid-spooled-entries.md) | A partial replay hid spooled audit entries |
 | [0622-audit-of-reads-renewed-through-status](0622-audit-of-reads-renewed-through-status.md) | The audit of reads renewed its certificate through a status call |
 | [0841-classes-of-read-records](0841-classes-of-read-records.md) | Classes of read records |
+| [1260-streaming-reads](1260-streaming-reads.md) | Streaming and aggregating reads |

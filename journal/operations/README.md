@@ -17,3 +17,4 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [1092-chart-and-reloading](1092-chart-and-reloading.md) | The chart, its volumes, and SIGHUP |
 | [1100-rolling-upgrades](1100-rolling-upgrades.md) | Rolling upgrades |
 | [1101-metrics-alerts-and-audit-stream](1101-metrics-alerts-and-audit-stream.md) | Request metrics, alerts and the audit stream |
+| [1261-alerts-under-faults](1261-alerts-under-faults.md) | Every alert under its fault, and gateway latency |

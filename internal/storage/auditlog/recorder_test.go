@@ -125,10 +125,12 @@ func BenchmarkRecordRead(b *testing.B) {
 		queries[index] = buildGet(string(key))
 	}
 	var recordDuration time.Duration
+	readTime := time.Now()
 	for b.Loop() {
 		now := time.Now()
+		readTime = readTime.Add(audit.RepeatInterval) // Otherwise each batch would be aggregated with the previous one.
 		for index := range batchCount {
-			recorder.RecordRead(now, readers[index], queries[index], answer)
+			recorder.RecordRead(readTime, readers[index], queries[index], answer)
 		}
 		recordDuration += time.Since(now)
 		recorder.encodeReads()

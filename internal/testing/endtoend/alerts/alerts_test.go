@@ -58,7 +58,17 @@ func TestTwoFailedMembers(t *testing.T) {
 	f.PauseReplicas(5)
 	f.KillReplicas(6)
 	f.waitForAlerts("NoSpareReplica", "GatewayLinkDown org6", "GatewayLinkDown org7", "KeyOverdue org6",
-		"KeyOverdue org7", "MemberDisconnected org6", "MemberDisconnected org7", "MemberLate org6", "MemberLate org7")
+		"KeyOverdue org7", "MemberDisconnected org6", "MemberDisconnected org7")
+}
+
+// A host sends nothing to a member that it cannot reach, so only one that keeps its connections can be late.
+func TestSilentMember(t *testing.T) {
+	f := startFixture(t, endtoend.Options{})
+	f.enableFaults(3)
+	f.startAgent()
+	f.startPrometheus()
+	f.setFault(3, workload.Silent)
+	f.waitForAlerts("MemberLate org4")
 }
 
 func TestDamagedStateWithoutQuorum(t *testing.T) {

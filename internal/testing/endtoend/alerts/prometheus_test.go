@@ -101,11 +101,8 @@ func (f *fixture) pollAlerts(startTime time.Time) {
 	}
 }
 
-// allowAlerts takes true consequences of a fault that the test does not wait for.
-func (f *fixture) allowAlerts(alerts ...string) { f.allowedAlerts = append(f.allowedAlerts, alerts...) }
-
 func (f *fixture) waitForAlerts(expected ...string) {
-	f.allowAlerts(expected...)
+	f.allowedAlerts = append(f.allowedAlerts, expected...)
 	startTime := time.Now()
 	for _, alert := range expected {
 		for !f.firedAlerts[alert] && time.Since(startTime) < alertTimeout {
