@@ -29,6 +29,7 @@ type Host struct {
 	// OnAnswered, if set before the first packet, is called once all but f of the host's channels, and at least
 	// f+1, have received a record. The replicas have then paid for its handshakes. It must not block.
 	OnAnswered func()
+	allowance  packetAllowance
 
 	// The owner's mutex guards the rest. routes is by member, and grows when needed.
 	routes []*route
@@ -167,6 +168,7 @@ func (h *Host) forgetRoute(member int) {
 }
 
 func (h *Host) recordAnswer(member int, record []byte) {
+	h.allowance.recordReply(record)
 	if channel.PeekFlags(record)&channel.FlagHasSession != 0 {
 		h.recordSession(member)
 	}

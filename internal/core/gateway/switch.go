@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/tokenbucket"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -67,7 +68,10 @@ type Switch struct {
 	ownMember     int
 	getFaultCount func() int
 
-	mutex      sync.Mutex
+	mutex sync.Mutex
+	// excessPackets counts the packets beyond the allowances of all hosts.
+	excessPackets tokenbucket.Bucket
+
 	links      [wire.MaxMemberCount]*link
 	hosts      map[uint64]*Host
 	lastHostID uint64

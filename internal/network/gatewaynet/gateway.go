@@ -40,6 +40,8 @@ type Gateway struct {
 	core   *gateway.Switch
 	// isStarted is closed once the first dial of each member has ended, or after maxStartDelay.
 	isStarted chan struct{}
+	// isStopped is closed when the context of Run ends.
+	isStopped chan struct{}
 
 	statementMutex sync.Mutex
 	statements     [wire.MaxMemberCount]quorum.MemberListStatement
@@ -50,7 +52,8 @@ func NewGateway(config GatewayConfig) *Gateway {
 	if config.WrapSink == nil {
 		config.WrapSink = func(sink gateway.Sink) gateway.Sink { return sink }
 	}
-	return &Gateway{config: config, isStarted: make(chan struct{}), core: gateway.NewSwitch(config.OwnMember, func() int { return config.GetMembers().GetFaultCount() })}
+	core := gateway.NewSwitch(config.OwnMember, func() int { return config.GetMembers().GetFaultCount() })
+	return &Gateway{config: config, isStarted: make(chan struct{}), isStopped: make(chan struct{}), core: core}
 }
 
 // GetStatistics returns the current figures.
@@ -60,6 +63,7 @@ func (g *Gateway) GetStatistics() gateway.Statistics { return g.core.GetStatisti
 func (g *Gateway) Run(ctx context.Context) {
 	var links, firstDials sync.WaitGroup
 	defer links.Wait()
+	defer close(g.isStopped)
 	linkCount := g.config.GetMembers().GetMemberCount()
 	firstDials.Add(linkCount)
 	for member := range linkCount {
@@ -96,9 +100,15 @@ func (g *Gateway) ServeHost(conn *transport.Conn, accepted *acceptor.Conn) {
 	host.OnAnswered = accepted.MarkServed
 	effects.Flush()
 	err := packets.ReceiveBatches(func(batch []channel.Packet) (err error) {
-		defer effects.Flush()
 		for index := 0; index < len(batch) && err == nil; index++ {
 			err = host.HandlePacket(batch[index], effects)
+		}
+		effects.Flush()
+		if readDelay := host.ChargeBatch(batch, time.Now()); readDelay > 0 && err == nil {
+			select {
+			case <-time.After(readDelay):
+			case <-g.isStopped:
+			}
 		}
 		return err
 	})

@@ -107,19 +107,32 @@ func (k *recordKey) encodeRecord(buffer []byte, sender End, r record) []byte {
 	return k.aead.Seal(encoded, k.buildNonce(sender, r.number), nil, encoded)
 }
 
-func (k *recordKey) decodeRecord(sender End, encoded []byte) (r record, err error) {
+// parseRecord does not verify the tag.
+func parseRecord(encoded []byte) (r record, isComplete bool) {
 	headerSize := 1
 	if r.flags = PeekFlags(encoded); r.flags&flagsWithID != 0 {
 		headerSize += idSize
 	}
 	if len(encoded) < headerSize+tagSize {
+		return record{}, false
+	}
+	fields := encoded[headerSize : len(encoded)-tagSize]
+	r.fragment, isComplete = cutVarints(fields, &r.number, &r.sequence, &r.consumedCount, &r.echo)
+	return r, isComplete
+}
+
+// HasFragment reports whether a record carries a part of a message, without verifying it.
+func HasFragment(encoded []byte) bool {
+	r, _ := parseRecord(encoded)
+	return len(r.fragment) > 0
+}
+
+func (k *recordKey) decodeRecord(sender End, encoded []byte) (record, error) {
+	r, isComplete := parseRecord(encoded)
+	if !isComplete {
 		return record{}, ErrForgedRecord
 	}
-	var isComplete bool
 	covered := encoded[:len(encoded)-tagSize]
-	if r.fragment, isComplete = cutVarints(covered[headerSize:], &r.number, &r.sequence, &r.consumedCount, &r.echo); !isComplete {
-		return record{}, ErrForgedRecord
-	}
 	if _, err := k.aead.Open(nil, k.buildNonce(sender, r.number), encoded[len(covered):], covered); err != nil {
 		return record{}, ErrForgedRecord
 	}

@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
+)
+
+// runFlood lets the host send batches of 256 packets for 10 s, at most one per millisecond, and returns the number of
+// packets. sendReply answers each packet.
+func (f *fixture) runFlood(packetBytes int, sendReply func(stream *channel.Stream, sink Sink)) (packetCount int) {
+	batch := make([]channel.Packet, 256)
+	for index := range batch {
+		batch[index].Body = make([]byte, packetBytes)
+	}
+	var replies testSink
+	sendReply(channel.Exporter("exporter").NewStream(channel.ReplicaEnd), &replies)
+	now := f.effects.Now
+	for endTime := now.Add(10 * time.Second); now.Before(endTime); packetCount += len(batch) {
+		now = now.Add(max(time.Millisecond, f.host.ChargeBatch(batch, now)))
+		for index := 0; index < len(batch) && len(replies.queued) > 0; index++ {
+			f.host.recordAnswer(0, replies.queued[0].Body)
+		}
+	}
+	return packetCount
+}
+
+func TestG2OnlyUnansweredShortPacketsAreReadSlowly(t *testing.T) {
+	const unlimitedCount, limitedCount = 256 * 10_000, int(10 * time.Second / excessPacketInterval)
+	sendNothing := func(*channel.Stream, Sink) {}
+	for name, test := range map[string]struct {
+		packetBytes, expectedCount int
+		sendReply                  func(stream *channel.Stream, sink Sink)
+	}{
+		"unanswered": {32, limitedCount, sendNothing},
+		"long":       {channel.MaxFragmentBytes, unlimitedCount, sendNothing},
+		"probes":     {32, limitedCount, func(stream *channel.Stream, sink Sink) { stream.SendProbe(sink, 1, 1) }},
+		"polls":      {32, limitedCount, func(stream *channel.Stream, sink Sink) { stream.SendEmptyRecord(sink, 1, 0) }},
+		"requests": {32, unlimitedCount, func(stream *channel.Stream, sink Sink) {
+			stream.QueueMessage([]byte{1}, 0)
+			stream.SendFragments(sink, 1)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			require.InEpsilon(t, test.expectedCount, f.runFlood(test.packetBytes, test.sendReply), 0.03)
+			other := f.AddHost(&testSink{}, func() {}, &f.effects)
+			require.Zero(t, other.ChargeBatch(make([]channel.Packet, maxUnansweredPacketCount), f.effects.Now))
+		})
+	}
+}
