@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"hash/maphash"
+	"maps"
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -15,22 +16,48 @@ const (
 	// identityBytes estimates a membership.Identity without its ID.
 	identityBytes = 256
 	// namespaceAccessBytes estimates a namespaceAccess without grants.
-	namespaceAccessBytes = 768
-	scopeWriteSlotCount  = 1 << 14
+	namespaceAccessBytes   = 768
+	scopeWriteSlotCount    = 1 << 14
+	maxLaterRevokedIDCount = 64
 )
 
 // accessCache holds decoded access records: namespaces, companies, revocations and signing keys. It is valid for all
-// states from firstSequence until the next change to any such record but a scope's, which replaces the whole cache.
+// states from firstSequence until the next change to any such record but a scope's, which replaces it.
+// A successor shares the maps that the change cannot affect.
 // Entries are immutable, and a nil entry records an absence.
 type accessCache struct {
 	firstSequence uint64
-	// unrevokedMembers has a bit for each member whose company is known to have revoked nothing.
-	unrevokedMembers atomic.Uint64
+	// These have a bit for each member whose company is known to have revoked nothing, or to need a check.
+	unrevokedMembers, revokingMembers atomic.Uint64
 	// records is by a record's key, and scopes by a scope's name.
 	records boundedMap[string, any]
-	scopes  boundedMap[string, cachedScope]
+	scopes  *boundedMap[string, cachedScope]
 	// revocations has the sequence number of the earliest revocation of an identity, which is immutable, or 0.
-	revocations boundedMap[*membership.Identity, uint64]
+	revocations *boundedMap[*membership.Identity, uint64]
+	// laterRevokedIDs were revoked after the creation of revocations, which does not apply to them. It is immutable.
+	laterRevokedIDs map[string]bool
+}
+
+func newAccessCache(firstSequence uint64) *accessCache {
+	return &accessCache{
+		firstSequence: firstSequence, scopes: &boundedMap[string, cachedScope]{},
+		revocations: &boundedMap[*membership.Identity, uint64]{},
+	}
+}
+
+// inheritAccess takes the predecessor, or nil, of a cache that is not published. No reader's access may have changed.
+func (c *accessCache) inheritAccess(previous *accessCache) {
+	if previous != nil {
+		c.scopes, c.revocations, c.laterRevokedIDs = previous.scopes, previous.revocations, previous.laterRevokedIDs
+	}
+}
+
+// inheritRevocations is inheritAccess after the revocation of one ID, which can make any scope's data key stale.
+func (c *accessCache) inheritRevocations(previous *accessCache, revokedID string) {
+	if previous != nil && len(previous.laterRevokedIDs) < maxLaterRevokedIDCount {
+		c.revocations, c.laterRevokedIDs = previous.revocations, map[string]bool{revokedID: true}
+		maps.Copy(c.laterRevokedIDs, previous.laterRevokedIDs)
+	}
 }
 
 type cachedScope struct {

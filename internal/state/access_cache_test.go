@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -56,6 +58,40 @@ func TestCachedNamespaceMatchesEachStateInAnyOrderOfReads(t *testing.T) {
 	f.installDataKey(f.owner, name)
 	expectedVersions[f.machine.GetExecutedSequence()] = 1
 	requireAllStates()
+}
+
+func TestRevokedIDAndInstalledKeyConcernNoOtherReader(t *testing.T) {
+	f := newFixture(t)
+	var accessScopes []string
+	f.observeBlock = func(_ *operation.Block, execution *Execution, _ *mvcc.Snapshot) {
+		accessScopes = execution.AccessScopes
+	}
+	var readers []pkitest.Key
+	for index := range maxLaterRevokedIDCount + 3 {
+		readers = append(readers, f.issueKey(0, pki.RoleWorkload, fmt.Sprint("reader-", index)))
+	}
+	f.applyOperations(f.buildGrant("org1", listIDPrefixes(readers[0].Identity.ID)[0], permissionRead))
+	require.Equal(t, []string{testNamespace}, accessScopes)
+	other := readers[0]
+	for index, revoked := range readers[1:] {
+		f.requireRead(wire.Code_CODE_OK, revoked, buildStatusQuery())
+		f.requireRead(wire.Code_CODE_OK, other, buildStatusQuery())
+		earlier, err := f.machine.acquireView(mvcc.Latest)
+		require.NoError(t, err)
+		f.applyOperations(buildRevokeID(revoked.Identity.ID))
+		require.Equal(t, []string{revoked.Identity.ID}, accessScopes)
+		_, isCached := f.machine.latest.Load().cache.revocations.getValue(other.Identity)
+		require.Equal(t, index > 0 && index != maxLaterRevokedIDCount, isCached, "index=%d", index)
+		f.requireRead(wire.Code_CODE_NOT_ADMITTED, revoked, buildStatusQuery())
+		require.Zero(t, earlier.findRevocation(revoked.Identity))
+		earlier.release()
+		for _, reader := range readers[1 : index+2] {
+			f.requireRead(wire.Code_CODE_NOT_ADMITTED, reader, buildStatusQuery())
+		}
+	}
+	require.True(t, f.readDataKeyStatus().IsStale)
+	f.installDataKey(f.owner, testNamespace)
+	require.Empty(t, accessScopes)
 }
 
 func TestBoundedMapEvictsOnlyFullShard(t *testing.T) {

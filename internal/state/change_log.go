@@ -18,6 +18,9 @@ const maxChangeEntryBytes = 256 << 10
 // AllNamespaces is the entry of Execution.AccessScopes for a change that may concern any namespace.
 const AllNamespaces = ""
 
+// IsRevokedID reports whether an entry of Execution.AccessScopes is a SPIFFE ID.
+func IsRevokedID(accessScope string) bool { return strings.HasPrefix(accessScope, spiffeScheme) }
+
 // ChangedKey names a key and a block that changed it.
 type ChangedKey struct {
 	Key      string

@@ -32,22 +32,18 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 	if sequence := r.findExclusion(identity); sequence != 0 || identity.Member >= r.members.GetMemberCount() {
 		return sequence
 	}
-	memberBit := uint64(1) << identity.Member // 0 beyond the first 64 members.
-	if r.cache != nil {
-		if r.cache.unrevokedMembers.Load()&memberBit != 0 {
-			return 0
-		}
+	if !r.hasRevocations(identity.Member) {
+		return 0
+	}
+	// An identity without a key is the subject of one query.
+	isCacheable := r.cache != nil && r.nextSequence > 0 && len(identity.PublicKey) > 0 &&
+		!r.cache.laterRevokedIDs[identity.ID]
+	if isCacheable {
 		if earliest, isCached := r.cache.revocations.getValue(identity); isCached {
 			return earliest
 		}
 	}
 	company := r.getCompanyName(identity.Member)
-	if record := r.loadCompany(company); record.GetInvalidationCount() == 0 && record.GetRevocationNumber() == 0 {
-		if r.canFillCache() {
-			r.cache.unrevokedMembers.Or(memberBit)
-		}
-		return 0
-	}
 	earliest := cmp.Or(r.findCutoffSequence(identity), r.findRestoreExclusion(identity))
 	observeRevocation := func(key []byte) {
 		if value := r.getBytes(key); value != nil {
@@ -61,11 +57,33 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 	for _, fingerprint := range identity.Fingerprints {
 		observeRevocation(buildRevocationKey(company, revokedFingerprint, fingerprint[:]))
 	}
-	if r.canFillCache() {
+	if isCacheable && r.canFillCache() {
 		byteCount := identityBytes + len(identity.ID) + min(len(identity.Groups), 1)*wire.MaxCertificateBytes
 		r.cache.revocations.setValue(identity, earliest, byteCount)
 	}
 	return earliest
+}
+
+// hasRevocations returns false if no identity of the member's company can be revoked.
+func (r *recordReader) hasRevocations(member int) bool {
+	memberBit := uint64(1) << member // 0 beyond the first 64 members.
+	switch {
+	case r.cache == nil:
+	case r.cache.unrevokedMembers.Load()&memberBit != 0:
+		return false
+	case r.cache.revokingMembers.Load()&memberBit != 0:
+		return true
+	}
+	record := r.loadCompany(r.getCompanyName(member))
+	isRevoking := record.GetInvalidationCount() != 0 || record.GetRevocationNumber() != 0
+	switch {
+	case !r.canFillCache():
+	case isRevoking:
+		r.cache.revokingMembers.Or(memberBit)
+	default:
+		r.cache.unrevokedMembers.Or(memberBit)
+	}
+	return isRevoking
 }
 
 // hasRevokedFingerprint, unlike findRevocation, ignores the company's standing.
@@ -101,7 +119,7 @@ func (r *recordReader) parseSubjectID(id string) (*membership.Identity, bool) {
 		return nil, false
 	}
 	role, _ := pki.ParseRole(id[len(spiffeScheme)+len(r.members.Members[member].TrustDomain):])
-	// The access cache retains the identity, and id may alias a frame.
+	// The access cache can retain the ID, and id may alias a frame.
 	return &membership.Identity{Member: member, Identity: pki.Identity{ID: strings.Clone(id), Role: role}}, canHoldGrant(role)
 }
 

@@ -45,7 +45,8 @@ type Execution struct {
 	HasAdmissionChanged bool
 	// ChangedKeys lists the block's entries in the change log, for hints to watchers (R6).
 	ChangedKeys []ChangedKey
-	// AccessScopes lists the namespaces whose readers the block may have changed. It may include AllNamespaces.
+	// AccessScopes lists the namespaces whose readers the block may have changed. It may include AllNamespaces, and
+	// the SPIFFE IDs that the block may have revoked.
 	AccessScopes []string
 	// InstalledKeys lists the data keys that the block has installed.
 	InstalledKeys []*wire.DataKeyHint
@@ -193,7 +194,8 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	head, rulesSequence := buildHead(record, block.Digest, epoch), parent.rulesSequence
 	if head.Rules != parent.head.Rules {
 		// The caches hold results of queries under the previous rules.
-		rulesSequence, e.cache, e.hasAdmissionChanged = head.Sequence, &accessCache{firstSequence: head.Sequence}, true
+		rulesSequence, e.hasAdmissionChanged = head.Sequence, true
+		e.invalidateAllAccess()
 		e.digests = growDigestCache(nil, m.database, head.Sequence)
 	}
 	e.changeIndex.addBlock(head.Sequence, e.changedNamespaces, e.changes)
@@ -210,9 +212,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
 	execution.InstalledKeys, execution.DeniedWrites = e.installedKeys, e.deniedWrites
-	if execution.AuditBatches, execution.AccessScopes = auditBatches, e.accessScopes; e.hasAdmissionChanged {
-		execution.AccessScopes = []string{AllNamespaces}
-	}
+	execution.AuditBatches, execution.AccessScopes = auditBatches, slices.Compact(e.accessScopes)
 	if isCheckpoint {
 		execution.Checkpoint, execution.CheckpointRequesters = m.database.Freeze(), e.checkpointRequesters
 	}
@@ -322,17 +322,21 @@ func (e *executor) saveAccessRecord(key []byte, record wire.Encodable) {
 
 // invalidateAccessRecord follows the write or the deletion of a record that the access cache holds.
 func (e *executor) invalidateAccessRecord(key []byte) {
-	if key[0] == tableNamespace {
-		e.scopeWrites.getSlot(string(key[1:])).Store(e.nextSequence)
-	} else {
-		e.cache = &accessCache{firstSequence: e.head.Sequence}
-	}
 	switch key[0] {
-	case tableSigningKey: // No reader's access depends on it.
+	case tableSigningKey, tableMembership: // No reader's access depends on these.
+		previous := e.cache
+		e.cache = newAccessCache(e.head.Sequence)
+		e.cache.inheritAccess(previous)
 	case tableNamespace:
+		e.scopeWrites.getSlot(string(key[1:])).Store(e.nextSequence)
 		scope, _ := operation.ParseAnyName(string(key[1:])) // The operation that created the scope validated it.
 		e.accessScopes = append(e.accessScopes, scope.Namespace)
 	default:
-		e.accessScopes = append(e.accessScopes, AllNamespaces)
+		e.invalidateAllAccess()
 	}
+}
+
+// invalidateAllAccess follows a change that may concern any reader and any scope.
+func (e *executor) invalidateAllAccess() {
+	e.cache, e.accessScopes = newAccessCache(e.head.Sequence), append(e.accessScopes, AllNamespaces)
 }

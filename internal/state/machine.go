@@ -156,7 +156,7 @@ func (m *Machine) loadLatestState() error {
 		derivedState:  &derivedState{signers: &signerCache{}, outcomes: outcomes, changeIndex: newChangeIndex(record.ChangeLogHorizon, record.Sequence)},
 		record:        record,
 		version:       m.database.GetLatestVersion(),
-		cache:         &accessCache{firstSequence: record.Sequence},
+		cache:         newAccessCache(record.Sequence),
 	})
 	return nil
 }

@@ -49,6 +49,7 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 	return func() {
 		previous := e.members
 		e.members, e.keys, e.chains, e.hasAdmissionChanged = next, keys, next.NewChainCache(chainCacheSize), true
+		e.invalidateAllAccess()
 		e.saveMemberList()
 		e.saveRecord(buildNumberedKey(tableListStep, "", next.Version), step)
 		for member := range next.Members {

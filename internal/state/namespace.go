@@ -43,7 +43,12 @@ func (e *executor) saveNamespace(name string, record *wire.NamespaceRecord) {
 	record.ChangeSequence = e.head.Sequence
 	record.IncompleteRecipients = slices.DeleteFunc(record.IncompleteRecipients, func(company string) bool { return !slices.Contains(record.RecipientCompanies, company) })
 	record.InvalidationSum, record.RevocationSum, _ = e.sumInvalidations(record.RecipientCompanies)
+	scopeCount := len(e.accessScopes)
 	e.saveAccessRecord(buildKey(tableNamespace, name), record)
+	isInstall := previous != nil && previous.DataKeyStatus.GetVersion() != record.DataKeyStatus.GetVersion()
+	if isInstall && previous.AccessVersion == record.AccessVersion { // An install also saves the expiry of grants.
+		e.accessScopes = e.accessScopes[:scopeCount]
+	}
 	e.invalidateMemoizedScope(name)
 }
 

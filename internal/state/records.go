@@ -26,7 +26,7 @@ type recordReader struct {
 	cache *accessCache
 	// scopeWrites is required with a cache.
 	scopeWrites *scopeWrites
-	// nextSequence follows the state's last complete block. With 0, no scope is cached.
+	// nextSequence follows the state's last complete block. With 0, no scope or identity is cached.
 	nextSequence uint64
 	// namespaces belongs to one block or one query, and may be nil.
 	namespaces *namespaceMemo

@@ -74,7 +74,11 @@ func (e *executor) revokeID(id string) wire.Code {
 	if !e.reserveRevocationBytes(company, key) && e.getBytes(buildKey(tableWorkload, subject.ID)) == nil {
 		return wire.Code_CODE_TOO_MANY_REVOCATIONS
 	}
-	if !e.saveScopedRevocation(subject, key) {
+	previousCache, scopeCount := e.cache, len(e.accessScopes)
+	if e.saveScopedRevocation(subject, key) { // It changes no other identity's access.
+		e.cache.inheritRevocations(previousCache, subject.ID)
+		e.accessScopes = append(e.accessScopes[:scopeCount], subject.ID)
+	} else {
 		e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence})
 		e.markCompanyDataKeysStale(company)
 	}
@@ -198,7 +202,7 @@ func (e *executor) clearCutoffs(company string) {
 	for _, kind := range []byte{operatorCutoff, workloadCutoff} {
 		if key := buildRevocationKey(company, kind, ""); e.getBytes(key) != nil {
 			e.writes.deleteKey(key)
-			e.cache = &accessCache{firstSequence: e.head.Sequence}
+			e.invalidateAllAccess()
 		}
 	}
 }

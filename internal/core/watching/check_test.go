@@ -39,6 +39,20 @@ func TestR6CheckOfIdleHostReadsNoState(t *testing.T) {
 	require.Zero(t, host.authorizationCount)
 }
 
+const testReaderID = "spiffe://org1/workload/reader"
+
+func TestR6RevokedIDsCostOtherReadersNoAuthorizationUpToTheirLimit(t *testing.T) {
+	host := startIdleHost(t)
+	host.identity.ID = testReaderID
+	for index := range maxRevokedIDCount + 1 {
+		require.Zero(t, host.authorizationCount)
+		host.executeBlock(node.Changes{AccessScopes: []string{fmt.Sprint(testReaderID, index)}})
+		host.requireLastChanges(11, map[uint32]uint64{})
+	}
+	require.Equal(t, 2, host.authorizationCount)
+	require.Empty(t, host.tracker.revocationSequences)
+}
+
 func TestR6CheckListsChangesBeforeAndAfterTheirHints(t *testing.T) {
 	host := startIdleHost(t)
 	host.executeBlock(node.Changes{}, testKey)
@@ -87,8 +101,9 @@ func TestR6CheckStatesNothingAfterRefusedOrDroppedSubscription(t *testing.T) {
 
 // The status must not tell such a reader whether the key has changed.
 func TestR6CheckListsEveryUnauthorizedSubscription(t *testing.T) {
-	for _, scope := range []string{"org1/first", state.AllNamespaces} {
+	for _, scope := range []string{"org1/first", state.AllNamespaces, testReaderID} {
 		host := startIdleHost(t)
+		host.identity.ID = testReaderID
 		host.deniedName, host.hintCount = testKey, 0
 		host.executeBlock(node.Changes{AccessScopes: []string{scope}})
 		host.requireLastChanges(11, map[uint32]uint64{0: math.MaxUint64})

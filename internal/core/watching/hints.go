@@ -75,8 +75,15 @@ func (s *Subscriber) newHints() *wire.Hints {
 
 // isStillAuthorized reports that no block since the last verdict can have changed it. It requires t.mutex.
 func (t *Tracker) isStillAuthorized(entry *subscription, now time.Time) bool {
-	return entry.isAuthorized && !now.After(entry.reader.NotAfter) &&
+	isUnchanged := entry.isAuthorized && !now.After(entry.reader.NotAfter) &&
 		entry.verdictSequence >= max(t.globalAccessSequence, entry.topic.namespace.accessSequence)
+	if isUnchanged && entry.verdictSequence < t.lastRevocationSequence {
+		if entry.verdictSequence < t.revocationSequences[entry.reader.ID] {
+			return false
+		}
+		entry.verdictSequence = t.lastRevocationSequence // This spares later calls the lookup.
+	}
+	return isUnchanged
 }
 
 // unlockAndSubmitJob requires Tracker.mutex.

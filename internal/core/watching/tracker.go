@@ -13,8 +13,12 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxQueuedBatchCount bounds the changes that wait for a round or a check.
-const maxQueuedBatchCount = 4096
+const (
+	// maxQueuedBatchCount bounds the changes that wait for a round or a check.
+	maxQueuedBatchCount = 4096
+	// After maxRevokedIDCount revocations of IDs, all subscriptions are authorized again.
+	maxRevokedIDCount = 4096
+)
 
 // Node is a part of *node.Node, which documents the method.
 type Node interface {
@@ -39,14 +43,21 @@ type Tracker struct {
 	// globalAccessSequence is the last block that may have changed the access to all namespaces, and
 	// anyAccessSequence that to at least one.
 	globalAccessSequence, anyAccessSequence uint64
-	waitingSubscribers                      []*Subscriber
+	// revocationSequences has the IDs that were revoked after globalAccessSequence, the last at lastRevocationSequence.
+	revocationSequences    map[string]uint64
+	lastRevocationSequence uint64
+
+	waitingSubscribers []*Subscriber
 	// delayedCount is how many subscribers the last round has left to wait for their pacers.
 	delayedCount int
 }
 
 // NewTracker takes a function that has the driver call RunRound soon, and does not block.
 func NewTracker(source Node, requestRound func()) *Tracker {
-	return &Tracker{node: source, requestRound: requestRound, topics: map[string]*topic{}, namespaces: map[string]*namespace{}}
+	return &Tracker{
+		node: source, requestRound: requestRound, topics: map[string]*topic{}, namespaces: map[string]*namespace{},
+		revocationSequences: map[string]uint64{},
+	}
 }
 
 // SubmitChanges takes each node.Effects.Changes before the replica confirms its writes. It returns false if it has
@@ -76,15 +87,25 @@ func (t *Tracker) applyQueuedChanges() {
 		t.globalAccessSequence = max(t.globalAccessSequence, t.skippedSequence)
 		t.anyAccessSequence = max(t.anyAccessSequence, t.skippedSequence)
 		for _, name := range changes.AccessScopes {
-			if t.anyAccessSequence = t.sequence; name == state.AllNamespaces {
-				t.globalAccessSequence = t.sequence
-			} else if changed := t.namespaces[name]; changed != nil {
-				changed.accessSequence = t.sequence
-			}
+			t.markAccessChange(name)
 		}
 		for index := 0; index < len(changes.Keys) && len(t.topics) > 0; index++ {
 			t.markChange(changes.Keys[index])
 		}
+	}
+}
+
+// markAccessChange takes an entry of node.Changes.AccessScopes.
+func (t *Tracker) markAccessChange(name string) {
+	t.anyAccessSequence = t.sequence
+	switch isID := state.IsRevokedID(name); {
+	case isID && len(t.revocationSequences) < maxRevokedIDCount:
+		t.revocationSequences[name], t.lastRevocationSequence = t.sequence, t.sequence
+	case isID || name == state.AllNamespaces:
+		t.globalAccessSequence = t.sequence
+		clear(t.revocationSequences)
+	case t.namespaces[name] != nil:
+		t.namespaces[name].accessSequence = t.sequence
 	}
 }
 
