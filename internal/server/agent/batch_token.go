@@ -93,6 +93,7 @@ func (b *batchTokens) openToken(secret string) (t *token, err error) {
 	t = &token{
 		workload: &entry.owner.workload, session: entry.session, batch: entry, accessor: encoded[:batchAccessorLength],
 		creationTime: creationTime, maxExpiryTime: expiryTime, lifetime: expiryTime.Sub(creationTime).Round(time.Second),
+		hasKey: func() bool { return b.keys.Load().decryptPayload(sealed) != nil },
 	}
 	t.expiryTime.Store(&expiryTime)
 	return t, nil

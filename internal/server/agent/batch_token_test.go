@@ -79,8 +79,10 @@ func (f *fixture) testBatchTokens(t *testing.T) {
 	shortChild := first.WithToken(oldToken).Require(t, 200, "PUT", "auth/token/create", `{"ttl":"3s"}`)
 	waitForStatus(t, second.WithToken(shortChild.GetString(t, "auth.client_token")), 403, path)
 
+	subscription := subscribeToEvents(t, caller, "*")
 	writeTokenKeys(t, secondKeyPath, newKey)
 	waitForStatus(t, caller, 403, path)
+	requirePolicyClosure(t, subscription)
 	second.WithToken(newToken).Require(t, 200, "GET", path, "")
 	_, err = f.session.RevokeWorkload(endtoend.NewContext(t), id)
 	require.NoError(t, err)

@@ -77,7 +77,9 @@ func (c *call) readChangedMetadata(ctx context.Context, changes []client.Change)
 // encodeEvents returns a CloudEvent for each KV mount that has the changed key.
 func encodeEvents(clusterID string, mounts []mount, change client.Change, metadata client.KeyMetadata) (events [][]byte) {
 	// A version that was purged since the change has the number 0.
-	formatVersion := func(version uint64) string { return fmt.Sprint(version - min(version, metadata.BaseVersion)) }
+	formatVersion := func(version uint64) string {
+		return fmt.Sprint(metadata.GetVaultVersion(max(version, metadata.BaseVersion)))
+	}
 	operation, currentVersion := classifyChange(change, metadata), metadata.CurrentVersion
 	if change.Kind == client.ChangePut {
 		currentVersion = change.Version

@@ -31,6 +31,8 @@ type token struct {
 	session  *client.Session
 	// batch is nil unless this is a batch token.
 	batch *batchSession
+	// hasKey, in a batch token, reports whether the key file still has its key.
+	hasKey func() bool
 	// parent created this token, which is valid only while parent is.
 	parent *token
 	depth  int
@@ -50,6 +52,9 @@ type token struct {
 }
 
 func (t *token) isValid(now time.Time) bool {
+	if t != nil && t.batch != nil && !t.hasKey() {
+		return false
+	}
 	for ; t != nil; t = t.parent {
 		if expiryTime := t.expiryTime.Load(); t.isRevoked.Load() || expiryTime != nil && !now.Before(*expiryTime) {
 			return false
