@@ -141,7 +141,7 @@ type importRecord struct {
 	DeletedVersionCount int  `json:"deleted_version_count,omitempty"`
 	DeletedCount        int  `json:"deleted_count,omitempty"`
 	KeptCount           int  `json:"kept_count,omitempty"`
-	// Keys lists the skipped keys and, in a dry run, those that would change or be kept.
+	// Keys lists the skipped and expired keys and, in a dry run, those that would change or be kept.
 	Keys []importKeyRecord `json:"keys,omitempty"`
 }
 
@@ -167,6 +167,8 @@ func (r *importRecord) addOutcome(outcome importexport.Outcome) {
 		return
 	case importexport.ActionSkip:
 		r.SkippedCount++
+	}
+	if outcome.Err != nil {
 		r.Keys = append(r.Keys, importKeyRecord{Key: outcome.Key, Action: outcome.Action, Reason: outcome.Err.Error()})
 		return
 	}

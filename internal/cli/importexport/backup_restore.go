@@ -95,7 +95,7 @@ func (k backupKey) planChange(current client.GetResult) (keyChange, error) {
 	if version := k.record.Current.Metadata; version.DeletionTimeNs != 0 {
 		expiryTime := time.Unix(0, version.DeletionTimeNs)
 		if expiryTime.Before(time.Now()) {
-			return keyChange{Outcome: Outcome{Action: ActionKeep}}, nil
+			return planExpired(expiryTime), nil
 		}
 		if !version.HasDefaultExpiry {
 			earlier.ExplicitExpiry = expiryTime

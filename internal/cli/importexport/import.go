@@ -41,7 +41,7 @@ type Outcome struct {
 	// DeletedVersionCount is the number of soft-deleted versions that became destroyed ones, because
 	// Vault does not return their values.
 	DeletedVersionCount int
-	// Err is the reason for ActionSkip.
+	// Err is the reason for ActionSkip, and for ActionKeep if the value has expired.
 	Err error
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
@@ -55,6 +57,12 @@ func planPut(current client.GetResult, earlier client.Secret) keyChange {
 		change.Action = ActionUpdate
 	}
 	return change
+}
+
+// planExpired returns the change of a key whose earlier value would not be readable now even without the mistake.
+func planExpired(expiryTime time.Time) keyChange {
+	reason := fmt.Errorf("its earlier value expired at %s", expiryTime.UTC().Format(time.RFC3339))
+	return keyChange{Outcome: Outcome{Action: ActionKeep, Err: reason}}
 }
 
 // planAbsence returns the change of a key that had no value in the earlier state.

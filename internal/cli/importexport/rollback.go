@@ -66,7 +66,7 @@ func (r rollback) planVersion(
 	case version.IsDeleted && !version.DeletionTime.After(r.targetTime):
 		return r.planAbsence(current), nil
 	case !expiryTime.IsZero() && (expiryTime.Equal(version.DeletionTime) || expiryTime.Before(time.Now())):
-		return keyChange{Outcome: Outcome{Action: ActionKeep}}, nil
+		return planExpired(expiryTime), nil
 	case version.IsDestroyed:
 		return planSkip("version %d is destroyed", version.Version), nil
 	case version.IsDeleted: // Its value cannot be read before the undelete.

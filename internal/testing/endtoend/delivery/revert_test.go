@@ -117,7 +117,7 @@ func (f *fixture) testRollbackToTime(t *testing.T) {
 	rollBackKeys(0, prefix+"changed")
 	expected["changed"] = "right"
 	f.requireValues(t, prefix, expected)
-	rollBackKeys(1, prefix)
+	require.Contains(t, rollBackKeys(1, prefix), "keep "+prefix+"expired: its earlier value expired at ")
 	expected["deleted"], expected["deleted-and-changed"] = "right", "right"
 	f.requireValues(t, prefix, expected)
 	require.Regexp(t, `0 created, 0 updated, .* 2 skipped, 2 deleted, .* Versions: 0`, rollBackKeys(1, prefix, "--delete-new"))
