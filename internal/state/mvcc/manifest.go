@@ -3,6 +3,9 @@ package mvcc
 import (
 	"bytes"
 	"fmt"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -10,6 +13,9 @@ import (
 // maxManifestChunkBytes is far above any chunk that a checkpoint produces. It bounds what a reader
 // allocates for a manifest that nobody has certified.
 const maxManifestChunkBytes = 64 << 20
+
+// cachedChunkCount bounds the verified chunks that a chunkReader retains.
+const cachedChunkCount = 32
 
 // Manifest describes a snapshot that is held outside a Database. It is immutable.
 type Manifest struct {
@@ -45,22 +51,45 @@ func (m *Manifest) VerifyChunk(index int, data []byte) error {
 	return err
 }
 
-// NewReader returns a Reader that verifies each chunk that it obtains from readChunk. It has no cache.
+// NewReader returns a Reader that verifies each chunk that it obtains from readChunk.
 func (m *Manifest) NewReader(readChunk func(index int) ([]byte, error)) Reader {
-	return chunkReader{table: m.table, readChunk: readChunk}
+	cache, _ := lru.New[int, []Write](cachedChunkCount) // Fails only for a count below 1.
+	return chunkReader{table: m.table, readChunk: readChunk, recordsByChunk: cache}
 }
 
 type chunkReader struct {
 	table     *chunkTable
 	readChunk func(index int) ([]byte, error)
+	// recordsByChunk serves only Get, because the callers of Scan may modify the values.
+	recordsByChunk *lru.Cache[int, []Write]
 }
 
 func (r chunkReader) Get(key []byte) (value []byte, err error) {
-	err = r.Scan(key, append(bytes.Clone(key), 0), func(_, found []byte) bool {
-		value = found
-		return false
-	})
-	return value, err
+	chunkIndex := r.table.findChunk(key)
+	records, isCached := r.recordsByChunk.Get(chunkIndex)
+	if !isCached {
+		if records, err = r.readRecords(chunkIndex); err != nil {
+			return nil, err
+		}
+		r.recordsByChunk.Add(chunkIndex, records)
+	}
+	compareKey := func(record Write, key []byte) int { return bytes.Compare(record.Key[1:], key) }
+	if index, isFound := slices.BinarySearchFunc(records, key, compareKey); isFound {
+		value = bytes.Clone(records[index].Value)
+	}
+	return value, nil
+}
+
+func (r chunkReader) readRecords(index int) ([]Write, error) {
+	data, err := r.readChunk(index)
+	if err != nil {
+		return nil, err
+	}
+	records, _, err := decodeChunk(data, r.table.chunks[index], r.table.getEnd(index))
+	if err != nil {
+		return nil, fmt.Errorf("chunk %d: %w", index, err)
+	}
+	return records, nil
 }
 
 func (r chunkReader) AppendValue(_, key []byte) ([]byte, error) { return r.Get(key) }
@@ -71,13 +100,9 @@ func (r chunkReader) Scan(start, end []byte, visit func(key, value []byte) bool)
 		if !isBelowEnd(entry.start, end) || chunkEnd != nil && bytes.Compare(chunkEnd, start) <= 0 {
 			continue
 		}
-		data, err := r.readChunk(index)
+		records, err := r.readRecords(index)
 		if err != nil {
 			return err
-		}
-		records, _, err := decodeChunk(data, entry, chunkEnd)
-		if err != nil {
-			return fmt.Errorf("chunk %d: %w", index, err)
 		}
 		for _, record := range records {
 			if key := record.Key[1:]; bytes.Compare(key, start) >= 0 && isBelowEnd(key, end) && !visit(key, record.Value) {
