@@ -45,13 +45,19 @@ func (r Revision) HideLaterFields(encoded []byte, message wire.BoundedMessage) [
 	if r >= Current {
 		return encoded
 	}
-	encoded = bytes.Clone(encoded)
-	r.renumberLaterFields(encoded, message.ProtoReflect().Descriptor().Fields())
+	fields, hasLaterField := message.ProtoReflect().Descriptor().Fields(), false
+	r.visitLaterTags(encoded, fields, func([]byte, uint64) { hasLaterField = true })
+	if hasLaterField { // The decoded message retains the copy.
+		encoded = bytes.Clone(encoded)
+		r.visitLaterTags(encoded, fields, writePaddedVarint)
+	}
 	return encoded
 }
 
-// renumberLaterFields stops at a malformed field, which the decoder reports. No message of a write is recursive.
-func (r Revision) renumberLaterFields(encoded []byte, fields protoreflect.FieldDescriptors) {
+// visitLaterTags stops at a malformed field, which the decoder reports. No message of a write is recursive.
+func (r Revision) visitLaterTags(
+	encoded []byte, fields protoreflect.FieldDescriptors, visit func(encodedTag []byte, unusedTag uint64),
+) {
 	for len(encoded) > 0 {
 		fieldBytes, err := protohelpers.Skip(encoded)
 		if err != nil || fieldBytes > len(encoded) {
@@ -62,10 +68,10 @@ func (r Revision) renumberLaterFields(encoded []byte, fields protoreflect.FieldD
 		switch field := fields.ByNumber(number); {
 		case field == nil:
 		case !r.HasField(field):
-			writePaddedVarint(encoded[:tagBytes], protowire.EncodeTag(findUnusedNumber(fields), wireType))
+			visit(encoded[:tagBytes], protowire.EncodeTag(findUnusedNumber(fields), wireType))
 		case field.Message() != nil && wireType == protowire.BytesType:
 			_, lengthBytes := readVarint(encoded[tagBytes:])
-			r.renumberLaterFields(encoded[tagBytes+lengthBytes:fieldBytes], field.Message().Fields())
+			r.visitLaterTags(encoded[tagBytes+lengthBytes:fieldBytes], field.Message().Fields(), visit)
 		}
 		encoded = encoded[fieldBytes:]
 	}
