@@ -16,7 +16,7 @@ import (
 
 // chainCacheSize covers the open sessions, whose chains their first writes repeat. The cache also moves
 // the cost of a chain from execution to admission, which runs in parallel.
-const chainCacheSize = 1 << 17
+const chainCacheSize = 1 << 18
 
 // maxVerifiedChainCount bounds one call of AdmitRequest. A chain can take 2 ms, and a frame can hold 200.
 const maxVerifiedChainCount = 8

@@ -9,7 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const maxCachedSignerCount = 1 << 17
+const maxCachedSignerCount = 1 << 18
 
 type signerKey [signature.Ed25519KeySize]byte
 

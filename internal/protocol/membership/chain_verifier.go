@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -52,7 +53,12 @@ func (c *ChainCache) HasChain(chain *wire.CertificateChain) bool {
 
 // ComputeChainDigest identifies the certificates of a chain.
 func ComputeChainDigest(chain *wire.CertificateChain) wire.Digest {
-	return wire.ComputeDigest(chainDomain, wire.Encode(CopyChain(chain)))
+	var buffer [2 << 10]byte // The usual chain takes no allocation.
+	known := CopyChain(chain)
+	byteCount := known.SizeVT()
+	encoded := slices.Grow(buffer[:0], byteCount)[:byteCount]
+	_, _ = known.MarshalToSizedBufferVT(encoded) // A list of byte strings cannot fail.
+	return wire.ComputeDigest(chainDomain, encoded)
 }
 
 // CopyChain drops unknown fields, which no limit covers.

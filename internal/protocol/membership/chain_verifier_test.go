@@ -73,3 +73,13 @@ func BenchmarkVerifyChain(b *testing.B) {
 		})
 	}
 }
+
+func TestChainDigestCoversEncodingAndAllocatesOnlyForLongChains(t *testing.T) {
+	for _, byteCount := range []int{0, 500, wire.MaxCertificateBytes} {
+		chain := &wire.CertificateChain{Certificates: [][]byte{make([]byte, byteCount), {1}}}
+		var actual wire.Digest
+		allocationCount := testing.AllocsPerRun(10, func() { actual = membership.ComputeChainDigest(chain) })
+		require.Equal(t, wire.ComputeDigest("chain", wire.Encode(chain)), actual)
+		require.Equal(t, byteCount == wire.MaxCertificateBytes, allocationCount > 0)
+	}
+}

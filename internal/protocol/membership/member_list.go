@@ -245,6 +245,25 @@ func (l *MemberList) verifyChain(encoded *wire.CertificateChain, issuers []pki.I
 	if err != nil {
 		return nil, err
 	}
-	identity.Fingerprints = append(slices.Clip(identity.Fingerprints), l.roots[member].fingerprint)
-	return &Identity{Identity: *identity, Member: member}, nil
+	return l.packIdentity(identity, member), nil
+}
+
+// packIdentity returns a copy of verified with the fingerprint of the member's root. Its usual parts share one
+// allocation, because each garbage collection visits those of all open sessions.
+func (l *MemberList) packIdentity(verified *pki.Identity, member int) *Identity {
+	packed := &struct {
+		Identity
+		rootSigned   wire.RootSigned
+		fingerprints [4]wire.Digest
+		publicKey    [32]byte
+	}{Identity: Identity{Identity: *verified, Member: member}}
+	packed.PublicKey = slices.Clip(append(packed.publicKey[:0], verified.PublicKey...))
+	packed.Fingerprints = append(packed.fingerprints[:0], verified.Fingerprints...)
+	packed.Fingerprints = slices.Clip(append(packed.Fingerprints, l.roots[member].fingerprint))
+	if signed := verified.RootSigned; signed != nil {
+		index := slices.Index(packed.Fingerprints, wire.Digest(signed.Fingerprint))
+		packed.RootSigned = &packed.rootSigned
+		packed.rootSigned.Fingerprint, packed.rootSigned.NotBeforeS = packed.Fingerprints[index][:], signed.NotBeforeS
+	}
+	return &packed.Identity
 }
