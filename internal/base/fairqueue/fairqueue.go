@@ -33,10 +33,15 @@ func (f *Flow[Item]) IsEmpty() bool { return f.items.front == nil && f.children.
 
 // PushBack queues item behind the flow's others.
 func (f *Flow[Item]) PushBack(item Item) *Entry[Item] {
-	f.activate()
-	entry := &Entry[Item]{value: item}
-	f.items.pushBack(entry)
+	entry := &Entry[Item]{Value: item}
+	f.PushEntry(entry)
 	return entry
+}
+
+// PushEntry is PushBack for an entry that is not queued. It does not allocate.
+func (f *Flow[Item]) PushEntry(entry *Entry[Item]) {
+	f.activate()
+	f.items.pushBack(entry)
 }
 
 // PushFront queues item ahead of the flow's others.
@@ -48,7 +53,7 @@ func (f *Flow[Item]) PushFront(item Item) *Entry[Item] {
 func (f *Flow[Item]) activate() {
 	if f.parent != nil && !f.entry.isQueued() && !f.isPaused {
 		f.parent.activate()
-		f.entry.value = f
+		f.entry.Value = f
 		f.parent.children.pushBack(&f.entry)
 	}
 }
@@ -95,9 +100,9 @@ func (f *Flow[Item]) deactivate() {
 func (f *Flow[Item]) Peek() (Item, *Entry[Item]) {
 	for {
 		if front := f.items.front; front != nil {
-			return front.value, front
+			return front.Value, front
 		}
-		child := f.children.front.value
+		child := f.children.front.Value
 		if !child.hasTurn {
 			child.hasTurn, child.debt = true, child.debt-child.share.Quantum
 		}

@@ -4,7 +4,7 @@ package fairqueue
 type Entry[Value any] struct {
 	// These are nil unless the entry is in a ring.
 	next, previous *Entry[Value]
-	value          Value
+	Value          Value
 }
 
 func (e *Entry[Value]) isQueued() bool { return e.next != nil }

@@ -3,7 +3,6 @@ package frontend
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -72,6 +71,11 @@ func (j *frameJob) sendAndAwaitUpdate(answer *wire.FrameAnswer, effects *Effects
 		return
 	}
 	j.frame.MinSequence, j.frame.Selection, plan.blocks = plan.blocks[0].sequence, plan.blocks[0].selection, plan.blocks[1:]
-	j.isUpdate, j.expiryTime = true, time.Time{}
-	c.server.scheduler.submitJob(j, j.getAdmittedFlow(), nil)
+	j.isUpdate, j.expiryTime = true, effects.Now.Add(heldFrameTimeout)
+	s := c.server
+	if generation := s.held.generation.Load(); j.frame.MinSequence > s.node.GetExecutedSequence() {
+		s.holdFrame(j, generation, effects.Now)
+	} else {
+		s.scheduler.submitJob(j, j.getAdmittedFlow(), nil)
+	}
 }

@@ -133,28 +133,44 @@ func (f *jobFlow) addRunningCount(tier, count int) {
 
 // submitJob runs the job at once if effects is not nil and it need not wait, which saves a hand-off.
 func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
+	if effects != nil && !effects.IsBusy && s.runsJobsInline && s.tryRunInline(submitted, flow, effects) {
+		return
+	}
+	// An allocation can assist the garbage collector for milliseconds, so it precedes the mutex.
+	entry := &fairqueue.Entry[queuedJob]{Value: queuedJob{job: submitted, flow: flow, tier: regularTier}}
 	s.mutex.Lock()
-	hasWorker := s.idleCount > 0
-	if hasWorker {
+	if flow.tiers[regularTier].IsEmpty() && !flow.tiers[excessTier].IsEmpty() {
+		entry.Value.tier = excessTier
+	}
+	flow.tiers[entry.Value.tier].PushEntry(entry)
+	s.unlockAndStartWorker()
+}
+
+// tryRunInline runs the job in place of an idle worker, unless there is none or another job waits.
+func (s *scheduler) tryRunInline(submitted job, flow *jobFlow, effects *Effects) (hasRun bool) {
+	s.mutex.Lock()
+	if s.idleCount == 0 || !s.root.IsEmpty() {
+		s.mutex.Unlock()
+		return false
+	}
+	s.idleCount--
+	s.mutex.Unlock()
+	submitted.run(effects)
+	s.mutex.Lock()
+	requeueUnfinishedJob(flow, regularTier, effects)
+	s.idleCount++
+	s.unlockAndStartWorker()
+	return true
+}
+
+// unlockAndStartWorker starts an idle worker if a job waits.
+func (s *scheduler) unlockAndStartWorker() {
+	needsWorker := s.idleCount > 0 && !s.root.IsEmpty()
+	if needsWorker {
 		s.idleCount--
 	}
-	if hasWorker && effects != nil && !effects.IsBusy && s.runsJobsInline && s.root.IsEmpty() {
-		s.mutex.Unlock()
-		submitted.run(effects)
-		s.mutex.Lock()
-		requeueUnfinishedJob(flow, regularTier, effects)
-		if hasWorker = !s.root.IsEmpty(); !hasWorker {
-			s.idleCount++
-		}
-	} else {
-		tier := regularTier
-		if flow.tiers[regularTier].IsEmpty() && !flow.tiers[excessTier].IsEmpty() {
-			tier = excessTier
-		}
-		flow.tiers[tier].PushBack(queuedJob{job: submitted, flow: flow, tier: tier})
-	}
 	s.mutex.Unlock()
-	if hasWorker {
+	if needsWorker {
 		s.driver.StartWorker()
 	}
 }
