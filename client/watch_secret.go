@@ -74,11 +74,11 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 	return Secret{}, w.deniedErr
 }
 
-// readSecret repeats a read that the host refuses for its own overload, as a Watcher does. An issuer's denial of one
-// value's data key becomes ErrDataKey while the session may read the key, because a later value is readable.
+// readSecret makes ErrDataKey of an issuer's denial while the session may read the key, because a later value is
+// readable.
 func (w *SecretWatcher) readSecret(ctx context.Context, minSequence uint64) (secret Secret, err error) {
 	session, key := w.watcher.session, w.watcher.keyOrPrefix
-	readOnce := func() (err error) {
+	err = retryWatchedRead(ctx, func() (err error) {
 		if secret, err = session.readSecret(ctx, key, 0, minSequence); !errors.Is(err, issuerapi.ErrDenied) {
 			return err
 		}
@@ -89,11 +89,16 @@ func (w *SecretWatcher) readSecret(ctx context.Context, minSequence uint64) (sec
 			return fmt.Errorf("%s: %w", key, errValuePredatesGrant)
 		}
 		return err
-	}
-	err = connpool.NewRetryGate().RunRequest(ctx, 0, ErrOverloaded, func() error {
-		return connpool.NewRetryGate().RunRequest(ctx, reencryptionTimeout, errValuePredatesGrant, readOnce)
 	})
 	return secret, err
+}
+
+// retryWatchedRead repeats read while the host refuses it for its own overload, as a Watcher does, and for
+// reencryptionTimeout while the value is under an outer data key.
+func retryWatchedRead(ctx context.Context, read func() error) error {
+	return connpool.NewRetryGate().RunRequest(ctx, 0, ErrOverloaded, func() error {
+		return connpool.NewRetryGate().RunRequest(ctx, reencryptionTimeout, errValuePredatesGrant, read)
+	})
 }
 
 // Close ends the watch. It may be repeated, and may overlap with Next.
