@@ -42,3 +42,4 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [0714-mass-renewal-at-agent](0714-mass-renewal-at-agent.md) | A renewal of 1,000 certificate files stalled a renewed workload's requests |
 | [0851-agent-versions-and-conditions](0851-agent-versions-and-conditions.md) | The agent's version numbers and conditions |
 | [1090-batch-tokens](1090-batch-tokens.md) | Several agents behind one Service |
+| [1241-grouped-token-checks](1241-grouped-token-checks.md) | Agents' polls exhausted a low request quota |

@@ -50,3 +50,5 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [0810-a-restore-fails-closed](0810-a-restore-fails-closed.md) | A restore fails closed |
 | [1060-writes-after-an-import](1060-writes-after-an-import.md) | A write that follows an import after a restore gets its native number |
 | [1062-one-company-undoes-its-mistake](1062-one-company-undoes-its-mistake.md) | `kv restore` and `kv rollback --at` write new versions |
+| [1240-cas-on-imported-versions](1240-cas-on-imported-versions.md) | A `cas` from the lost history matched an imported version |
+| [1246-lookups-in-a-backup](1246-lookups-in-a-backup.md) | `restore approve` took quadratic time |

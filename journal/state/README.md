@@ -27,3 +27,4 @@ Execution, quotas, expiry and rules revisions. [The main index](../README.md) li
 | [0560-change-condition-before-the-expiry-timer](0560-change-condition-before-the-expiry-timer.md) | A change condition passed although the key had expired |
 | [0800-integer-rules-revision](0800-integer-rules-revision.md) | The rules revision is an integer with named features |
 | [0861-a-bound-on-revocations](0861-a-bound-on-revocations.md) | Revocations grew the state without a bound |
+| [1243-later-fields-in-earlier-blocks](1243-later-fields-in-earlier-blocks.md) | An earlier block is decoded with its release's fields |

@@ -24,3 +24,4 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [0931-spread-checkpoints](0931-spread-checkpoints.md) | Spread checkpoints |
 | [0932-summaries-in-the-index](0932-summaries-in-the-index.md) | Summaries in the index |
 | [1022-cold-reads-and-disk-use](1022-cold-reads-and-disk-use.md) | Cold reads and disk use |
+| [1244-scrub-of-key-files](1244-scrub-of-key-files.md) | Damage to the WAL, key files and `OWNER` |

@@ -24,3 +24,4 @@ Subscriptions and snapshots. [The main index](../README.md) lists the key decisi
 | [0960-updates-of-open-reads](0960-updates-of-open-reads.md) | A key that is being written is read in one round trip |
 | [0961-checks-of-idle-watches](0961-checks-of-idle-watches.md) | Checks of idle watches, and pacing by load |
 | [1021-one-read-per-change](1021-one-read-per-change.md) | One read per change, and polls for delayed hints |
+| [1245-watches-across-access-changes](1245-watches-across-access-changes.md) | Watches ended or repeated changes when access changed |
