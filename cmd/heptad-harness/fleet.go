@@ -72,7 +72,7 @@ func newFleetListCommand() *cobra.Command {
 func newFleetServeCommand() *cobra.Command {
 	config := consortium.MachineConfig{WaitsForSignal: true}
 	serve := &cobra.Command{
-		Use:   "serve WORKLOAD.json --cluster DIRECTORY --processes EXPRESSION --start-time TIME",
+		Use:   "serve WORKLOAD.json --cluster DIRECTORY --processes EXPRESSION [--start-time TIME]",
 		Short: "Run this machine's servers and hosts, and apply their faults, until SIGINT or SIGTERM",
 		Args:  cobra.ExactArgs(1),
 	}
@@ -102,7 +102,7 @@ func newFleetServeCommand() *cobra.Command {
 	flags.IntVar(&config.ReadBackSampleSize, "read-back-sample", command.DefaultReadBackSampleSize,
 		"read back this many loaded keys in addition to every written key")
 	command.AddStartTimeFlag(serve, &config.StartTime)
-	command.RequireFlags(serve, "cluster", "processes", "heptad-binary", "directory", "start-time")
+	command.RequireFlags(serve, "cluster", "processes", "heptad-binary", "directory")
 	return serve
 }
 

@@ -161,7 +161,6 @@ func TestFleetOnSeparateMachines(t *testing.T) {
 	ctx, stopMachines := context.WithCancel(t.Context())
 	defer stopMachines()
 	machines, ctx := errgroup.WithContext(ctx)
-	startTime := time.Now().Add(12 * time.Second).Format(time.RFC3339)
 	var outputDirectories []string
 	for index, pattern := range []string{"^a/", "^[bcd]/.*/(replica|issuer)", "^[bcd]/.*/generator"} {
 		outputDirectory := filepath.Join(directory, fmt.Sprint("machine", index))
@@ -171,14 +170,23 @@ func TestFleetOnSeparateMachines(t *testing.T) {
 		root.SetErr(t.Output())
 		root.SetArgs([]string{
 			"fleet", "serve", fleetSmokePath, "--cluster", outputDirectory + "-cluster", "--processes", pattern,
-			"--start-time", startTime, "--heptad-binary", binary, "--directory", outputDirectory,
+			"--heptad-binary", binary, "--directory", outputDirectory,
 		})
 		machines.Go(func() error { return root.ExecuteContext(ctx) })
 	}
-	require.Eventually(t, func() bool {
-		results, _ := filepath.Glob(filepath.Join(directory, "*", "machine.json"))
-		return len(results) == len(outputDirectories) || ctx.Err() != nil
-	}, 5*time.Minute, 100*time.Millisecond)
+	waitForFiles := func(name string) (paths []string) {
+		require.Eventually(t, func() bool {
+			paths, _ = filepath.Glob(filepath.Join(directory, "*", name))
+			return len(paths) == len(outputDirectories) || ctx.Err() != nil
+		}, 5*time.Minute, 100*time.Millisecond)
+		return paths
+	}
+	startTimePaths := waitForFiles("start-time")
+	startTime := time.Now().Add(5 * time.Second).Format(time.RFC3339)
+	for _, path := range startTimePaths {
+		require.NoError(t, os.WriteFile(path, []byte(startTime+"\n"), 0o644))
+	}
+	waitForFiles("machine.json")
 	stopMachines()
 	require.NoError(t, machines.Wait())
 

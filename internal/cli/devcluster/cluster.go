@@ -49,8 +49,9 @@ type Options struct {
 	GatewayCount int
 	// SecondHosts, which only Provision reads, optionally holds the host of each company's second issuer and gateway.
 	SecondHosts []string
-	// GatewayHosts, which only Provision reads, replaces the hosts of gateways, by names such as "org1/gateway-1".
-	GatewayHosts map[string]string
+	// ProcessHosts, which only Provision reads, replaces the hosts of gateways and issuers, by names such as
+	// "org1/gateway-1".
+	ProcessHosts map[string]string
 	// EditParameters, if set, may change the genesis parameters of a new cluster.
 	EditParameters func(*wire.Parameters)
 

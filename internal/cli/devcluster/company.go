@@ -71,15 +71,17 @@ func newCompany(clusterDirectory string, hosts []string, basePort, index int, se
 	company.Replica = newProcess("replica", "replica", company.ClientAddress)
 	for issuerIndex := range settings.getIssuerCount() {
 		listenOffset, metricsOffset := getIssuerPortOffsets(issuerIndex)
-		host := hosts[issuerIndex%len(hosts)]
-		issuer := newProcess("issuer", formatIssuerName(issuerIndex), formatAddress(host, basePort, index, listenOffset))
+		host := cmp.Or(settings.ProcessHosts[name+"/"+FormatIssuerName(issuerIndex)], hosts[issuerIndex%len(hosts)])
+		issuer := newProcess("issuer", FormatIssuerName(issuerIndex), formatAddress(host, basePort, index, listenOffset))
 		issuer.metricsAddress = formatAddress(host, basePort, index, metricsOffset)
 		company.Issuers, company.IssuerAddresses = append(company.Issuers, issuer), append(company.IssuerAddresses, issuer.listenAddress)
 	}
 	company.Issuer = company.Issuers[0]
+	company.IssuerAddress, company.IssuerMetricsAddress = company.Issuer.listenAddress, company.Issuer.metricsAddress
 	for gatewayIndex, ports := range assignGatewayPorts(hosts, settings.getIssuerCount(), settings.GatewayCount) {
-		ports.host = cmp.Or(settings.GatewayHosts[name+"/"+formatGatewayName(gatewayIndex)], ports.host)
-		gateway := newProcess("gateway", formatGatewayName(gatewayIndex), formatAddress(ports.host, basePort, index, ports.listenOffset))
+		ports.host = cmp.Or(settings.ProcessHosts[name+"/"+FormatGatewayName(gatewayIndex)], ports.host)
+		address := formatAddress(ports.host, basePort, index, ports.listenOffset)
+		gateway := newProcess("gateway", FormatGatewayName(gatewayIndex), address)
 		if ports.metricsOffset >= 0 {
 			gateway.metricsAddress = formatAddress(ports.host, basePort, index, ports.metricsOffset)
 		}

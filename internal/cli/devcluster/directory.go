@@ -36,8 +36,8 @@ type manifest struct {
 	Hosts []string `toml:"hosts,omitempty"`
 	// SecondHosts, if not empty, holds the host of each company's second issuer and gateway.
 	SecondHosts []string `toml:"second_hosts,omitempty"`
-	// GatewayHosts is Options.GatewayHosts.
-	GatewayHosts map[string]string `toml:"gateway_hosts,omitempty"`
+	// ProcessHosts is Options.ProcessHosts.
+	ProcessHosts map[string]string `toml:"process_hosts,omitempty"`
 	// AddedBasePorts holds the first port of each company from AddCompany.
 	AddedBasePorts []int `toml:"added_base_ports,omitempty"`
 	// IsProvisioned is false while the company directories are being created. No process has used

@@ -65,8 +65,9 @@ func (m manifest) checkGatewayCount() error {
 	return nil
 }
 
-// formatGatewayName returns the base name of a gateway's files: gateway-1, gateway-2, ...
-func formatGatewayName(gatewayIndex int) string { return fmt.Sprintf("gateway-%d", gatewayIndex+1) }
+// FormatGatewayName returns the base name of a gateway's files: gateway-1, gateway-2, ...
+// FormatGatewayName returns the base name of the files of the process with this index.
+func FormatGatewayName(gatewayIndex int) string { return fmt.Sprintf("gateway-%d", gatewayIndex+1) }
 
 // configureGateways writes each gateway's configuration, and lists all gateways in that of the operator and the issuers.
 func (c *Company) configureGateways() error {
@@ -76,7 +77,7 @@ func (c *Company) configureGateways() error {
 	for index, process := range c.Gateways {
 		settings := &config.Gateway{
 			Company: c.Name, ListenAddress: process.listenAddress, TrustFile: provisioning.TrustFile,
-			CredentialFile: filepath.Join(filepath.Dir(provisioning.OperatorFile), formatGatewayName(index)+".pem"),
+			CredentialFile: filepath.Join(filepath.Dir(provisioning.OperatorFile), FormatGatewayName(index)+".pem"),
 		}
 		if process.metricsAddress != "" {
 			settings.Monitoring = buildMonitoring(process.metricsAddress)

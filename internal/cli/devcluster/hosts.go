@@ -25,7 +25,7 @@ func Provision(options Options, hosts []string, listenHost string) error {
 	case settings.BasePort == 0 || len(hosts) == 0:
 		return fmt.Errorf("%w: the base port and the hosts are required", ErrInvalidOptions)
 	}
-	settings.Hosts, settings.SecondHosts, settings.GatewayHosts = hosts, options.SecondHosts, options.GatewayHosts
+	settings.Hosts, settings.SecondHosts, settings.ProcessHosts = hosts, options.SecondHosts, options.ProcessHosts
 	if err := settings.validate(); err != nil {
 		return err
 	}

@@ -20,8 +20,9 @@ func getIssuerPortOffsets(issuerIndex int) (listenOffset, metricsOffset int) {
 	return listenOffset, listenOffset + 1
 }
 
-// formatIssuerName returns the base name of an issuer's files: issuer, issuer2, ...
-func formatIssuerName(issuerIndex int) string {
+// FormatIssuerName returns the base name of an issuer's files: issuer, issuer2, ...
+// FormatIssuerName returns the base name of the files of the process with this index.
+func FormatIssuerName(issuerIndex int) string {
 	if issuerIndex == 0 {
 		return "issuer"
 	}

@@ -152,6 +152,9 @@ func (s *WatchStream) checkEvent(event history.WatchEvent) {
 	case history.WatchStarted:
 		s.watchers[event.WatcherID] = &watcherState{origin: event.Origin, key: event.Key, position: event.Position}
 		s.WatcherCount++
+	case history.WatchValueChanged:
+		s.skipReplacedPuts(watcher, event)
+		fallthrough
 	case history.WatchChanged:
 		s.checkChange(watcher, event)
 		s.checkValue(watcher.key, event)
@@ -162,6 +165,20 @@ func (s *WatchStream) checkEvent(event history.WatchEvent) {
 	default:
 		s.Violations.Add(PhantomChange, "%+v is of another key, or of a kind that no write causes", event)
 	}
+}
+
+// skipReplacedPuts counts the puts that precede a value as delivered with it.
+func (s *WatchStream) skipReplacedPuts(watcher *watcherState, value history.WatchEvent) {
+	for _, put := range s.listPutsAfter(watcher) {
+		if put.position.Compare(value.Position) >= 0 {
+			break
+		}
+		watcher.position = put.position
+		if put.returnNs != 0 {
+			s.addDelivery(WatchDelivery{watcher.origin, true, put.returnNs, value.TimeNs})
+		}
+	}
+	watcher.version = max(watcher.version, value.Version-1)
 }
 
 func (s *WatchStream) checkChange(watcher *watcherState, change history.WatchEvent) {

@@ -47,6 +47,14 @@ func TestWatchStreamFindsEachViolation(t *testing.T) {
 		"failed put":         {PhantomChange, func(s *segment) { s.Operations[1].Outcome = history.Failed }},
 		"other position":     {PhantomChange, func(s *segment) { s.Operations[2].Position.Index = 1 }},
 		"watcher has no end": {IncompleteCheck, func(s *segment) { s.WatchEvents = s.WatchEvents[:4] }},
+		"value that replaces another": {"", func(s *segment) {
+			s.WatchEvents[3].Kind = history.WatchValueChanged
+			removeChange(s, 2)
+		}},
+		"value that precedes the last": {WatchOrder, func(s *segment) {
+			s.WatchEvents[3] = s.WatchEvents[1]
+			s.WatchEvents[3].Kind = history.WatchValueChanged
+		}},
 		"older value": {WrongWatchValue, func(s *segment) {
 			s.WatchEvents[2].ValueVersion, s.WatchEvents[2].ValueWriteID = 1, 1
 		}},

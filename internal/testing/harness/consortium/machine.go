@@ -36,7 +36,7 @@ type MachineConfig struct {
 	Directory string
 	// ProcessPattern is a regular expression that matches the names of this machine's processes.
 	ProcessPattern string
-	// StartTime is when the first phase starts. If it is zero, that follows the set-up.
+	// StartTime is when the first phase starts. If it is zero, selectStartTime decides after the set-up.
 	StartTime time.Time
 	// EmulatesNetwork requires that the process is alone in a new network namespace.
 	EmulatesNetwork bool

@@ -48,11 +48,10 @@ type machineResult struct {
 	Violations  checker.Violations
 }
 
-func (m *machine) measurePhases(ctx context.Context) error {
+func (m *machine) measurePhases(ctx context.Context) (err error) {
 	result := &m.result
-	result.StartTime = m.config.StartTime
-	if result.StartTime.IsZero() {
-		result.StartTime = time.Now().Add(2 * startDelay)
+	if result.StartTime, err = m.selectStartTime(ctx); err != nil {
+		return err
 	}
 	if delay := time.Since(result.StartTime); delay > 0 {
 		return fmt.Errorf("the set-up ended %v after --start-time", delay.Round(time.Millisecond))

@@ -34,10 +34,10 @@ const (
 
 // Provision creates the cluster of a fleet. hosts holds the host of each replica, and optionally then that of each
 // company's second site, which is by default the host of a replica in that site. Further entries NAME=HOST
-// give single gateways other hosts.
+// give single gateways and issuers other hosts.
 func Provision(definition *workload.Workload, directory string, hosts []string, listenHost string, basePort int) error {
 	companyCount := definition.ReplicaCount
-	hosts, gatewayHosts, err := cutGatewayHosts(definition, hosts)
+	hosts, processHosts, err := cutProcessHosts(definition, hosts)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func Provision(definition *workload.Workload, directory string, hosts []string, 
 		return fmt.Errorf("--hosts has %d entries, expected %d or %d", len(hosts), companyCount, 2*companyCount)
 	}
 	options := heptadtarget.BuildClusterOptions(definition, directory, basePort)
-	options.SecondHosts, options.GatewayHosts = slices.Clone(hosts[companyCount:]), gatewayHosts
+	options.SecondHosts, options.ProcessHosts = slices.Clone(hosts[companyCount:]), processHosts
 	for company := len(options.SecondHosts); company < companyCount; company++ {
 		replica := company
 		if site := definition.FindSecondSite(company); site != definition.FindHomeSite(company) {

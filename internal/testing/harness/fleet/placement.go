@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
@@ -84,12 +85,18 @@ func ListPlacements(definition *workload.Workload) (placements []Placement) {
 	return placements
 }
 
-// selectGateway returns the index of a client's preferred gateway: each of those in its site in turn, if it has any.
-func selectGateway(clientIndex, gatewayCount int, isInSecondSite bool) int {
+// gatewaysPerFleet gateways share the fleet's load if the companies have enough. The links of more would carry
+// emptier packets.
+const gatewaysPerFleet = 10
+
+// selectGateway returns the index of a client's preferred gateway: in turn, each of those in its site that the
+// company's share of the fleet needs, if the site has any.
+func selectGateway(clientIndex int, companyShare float64, gatewayCount int, isInSecondSite bool) int {
 	firstIndex := 0
 	if isInSecondSite && gatewayCount > 1 {
 		firstIndex = 1
 	}
 	localCount := max(1, (gatewayCount-firstIndex+1)/len(serverZones))
-	return firstIndex + clientIndex%localCount*len(serverZones)
+	usedCount := min(localCount, max(1, int(math.Round(companyShare*gatewaysPerFleet))))
+	return firstIndex + clientIndex%usedCount*len(serverZones)
 }

@@ -71,15 +71,19 @@ func divideByShares(total int, shares []float64) (counts []int) {
 	return counts
 }
 
+// maxRateShareCount bounds the processes that a high rate needs. More would spend their time on wake-ups.
+const maxRateShareCount = 59
+
 // ListShares divides the hosts of a workload among generator processes.
 func ListShares(definition *workload.Workload) (shares []Share) {
 	peakRate := 0.0
 	for _, phase := range definition.Phases {
 		peakRate = max(peakRate, phase.Rate, *phase.EndRate)
 	}
+	rateShareCount := min(peakRate/maxRatePerShare, maxRateShareCount)
 	companyShares, firstHost := definition.GetCompanyShares(), 0
 	for company, hostCount := range divideByShares(*definition.HostCount, companyShares) {
-		neededCount := max(float64(hostCount)/maxHostsPerShare, peakRate*companyShares[company]/maxRatePerShare)
+		neededCount := max(float64(hostCount)/maxHostsPerShare, rateShareCount*companyShares[company])
 		shareCount := min(int(math.Ceil(neededCount)), hostCount)
 		for index := range shareCount {
 			count := (index+1)*hostCount/shareCount - index*hostCount/shareCount

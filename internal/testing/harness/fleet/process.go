@@ -190,6 +190,7 @@ func (p *process) allocateWorkloadName() string { return fmt.Sprintf("workload%d
 // newClient returns a client without connections or caches. Every host and every new client is created here.
 // Clients prefer the gateways of this site in turn, and list one of the other site second.
 func (p *process) newClient() (*client.Client, error) {
-	preferredIndex := selectGateway(int(p.clientCount.Add(1)), len(p.company.Gateways), p.IsStandby)
+	companyShare := p.plan.GetCompanyShares()[p.share.Company]
+	preferredIndex := selectGateway(int(p.clientCount.Add(1)), companyShare, len(p.company.Gateways), p.IsStandby)
 	return client.New(p.operator.GetClient().GetTrust(), client.Options{GatewayAddresses: p.company.ListGatewaysFrom(preferredIndex)})
 }

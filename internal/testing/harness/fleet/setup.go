@@ -27,7 +27,7 @@ const (
 	// fleetWarmUpCount hosts of the whole fleet connect and fetch data keys at a time, each with warmUpWorkloadCount
 	// workloads.
 	fleetWarmUpCount    = 1000
-	warmUpWorkloadCount = 2
+	warmUpWorkloadCount = 3
 	maxLoadBatchKeys    = 256
 	maxLoadBatchBytes   = 64 << 10
 )

@@ -13,11 +13,15 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
 )
 
+// One watcher in changeWatcherInterval uses Watch and Get, and must receive every change. The others use WatchSecret.
+const changeWatcherInterval = 10
+
 // errDrained is the cause with which a watcher is stopped once it must have received every change.
 var errDrained = errors.New("the watcher is drained")
 
 // watcher follows one key, and reads its value after each change.
 type watcher struct {
+	id   uint64
 	key  uint32
 	stop context.CancelCauseFunc
 	// position is that of the last recorded event, or nil before the start.
@@ -45,7 +49,12 @@ func (h *host) adjustWatchers() {
 		var ctx context.Context
 		ctx, added.stop = context.WithCancelCause(h.ctx)
 		h.watchers = append(h.watchers, added)
-		h.watcherGroup.Go(func() { h.process.followKey(ctx, session, added) })
+		added.id = h.process.allocateID()
+		if (h.index+len(h.watchers))%changeWatcherInterval == 1 {
+			h.watcherGroup.Go(func() { h.process.followChanges(ctx, session, added) })
+		} else {
+			h.watcherGroup.Go(func() { h.process.followValue(ctx, session, added) })
+		}
 	}
 	for _, removed := range h.watchers[expectedCount:] {
 		removed.stop(nil)
@@ -91,14 +100,9 @@ func (p *process) retryWatchStep(ctx context.Context, attempt func() error) bool
 	}
 }
 
-// followKey records the events of a watcher until ctx ends.
-func (p *process) followKey(ctx context.Context, session *client.Session, follower *watcher) {
-	name, id := p.plan.buildKeyName(follower.key), p.allocateID()
-	recordEvent := func(event history.WatchEvent) {
-		event.Origin, event.Key, event.WatcherID = p.origin, follower.key, id
-		p.recorder.addWatchEvent(event)
-		follower.position.Store(new(event.Position))
-	}
+// followChanges records the changes that Watch returns until ctx ends.
+func (p *process) followChanges(ctx context.Context, session *client.Session, follower *watcher) {
+	name := p.plan.buildKeyName(follower.key)
 	var watch *client.Watcher
 	if !p.retryWatchStep(ctx, func() (err error) {
 		watch, err = session.Watch(ctx, name, client.WatchOptions{})
@@ -108,7 +112,7 @@ func (p *process) followKey(ctx context.Context, session *client.Session, follow
 	}
 	defer watch.Close()
 	getPassedPosition := func() history.Position { return history.GetBlockEnd(watch.GetCursor().Sequence - 1) }
-	recordEvent(history.WatchEvent{Kind: history.WatchStarted, Position: getPassedPosition()})
+	p.recordWatchEvent(follower, history.WatchEvent{Kind: history.WatchStarted, Position: getPassedPosition()})
 	var changes []client.Change
 	var value history.Operation
 	receiveChanges := func() (err error) {
@@ -124,17 +128,14 @@ func (p *process) followKey(ctx context.Context, session *client.Session, follow
 	}
 	for ; p.retryWatchStep(ctx, receiveChanges); changes = changes[:0] {
 		for _, change := range changes {
-			recordEvent(convertChange(change, name, value))
+			p.recordWatchEvent(follower, convertChange(change, name, value))
 		}
 	}
-	end := history.WatchEvent{Kind: history.WatchStopped, Position: getPassedPosition()}
+	endPosition := getPassedPosition()
 	if len(changes) > 0 { // They lack their value, so they are not recorded.
-		end.Position = history.GetBlockEnd(changes[0].Sequence - 1)
+		endPosition = history.GetBlockEnd(changes[0].Sequence - 1)
 	}
-	if errors.Is(context.Cause(ctx), errDrained) {
-		end.Kind = history.WatchDrained
-	}
-	recordEvent(end)
+	p.recordWatchEnd(ctx, follower, endPosition)
 }
 
 func convertChange(change client.Change, keyName string, value history.Operation) history.WatchEvent {

@@ -55,6 +55,8 @@ const (
 	WatchStopped
 	// WatchDrained is WatchStopped for a watcher that had time to receive every write of the run.
 	WatchDrained
+	// WatchValueChanged is a value from WatchSecret. It also stands for the earlier puts that the watcher has skipped.
+	WatchValueChanged
 )
 
 // WatchEvent is a step of one watcher of one key.
