@@ -102,16 +102,27 @@ func (s *scheduler) initialize(config Config) {
 	}
 }
 
+// reservedWorkerCount workers are kept from one company's small reads of excessTier.
+const reservedWorkerCount = 2
+
 // limitWorkers precedes the company's first account.
 func (s *scheduler) limitWorkers(company *companyAccount) {
 	if s.workerCount == 1 {
 		return
 	}
 	bulk, excess := &workerLimit{freeCount: s.workerCount / 2}, &workerLimit{freeCount: max(1, s.workerCount/companyBudgetDivisor)}
+	// One company's correct hosts can need most of a large replica, and their reads are too short to delay others.
+	smallReads := excess
+	if count := s.workerCount - reservedWorkerCount; count > excess.freeCount {
+		smallReads = &workerLimit{freeCount: count}
+	}
 	for class := range jobClassCount {
 		flow := &company.flows[class]
 		if flow.workerLimits[excessTier] = excess; class == admittedBulkReads || class == newBulkReads || class == newBulkWrites {
 			flow.workerLimits = [tierCount]*workerLimit{bulk, bulk}
+		}
+		if class == admittedReads || class == newReads {
+			flow.workerLimits[excessTier] = smallReads
 		}
 		for tier, limit := range flow.workerLimits {
 			if limit != nil {

@@ -251,3 +251,16 @@ func TestJobsBeyondTheirBudgetTakeAThirdOfTheWorkers(t *testing.T) {
 	require.True(t, server.RunNextJob(&workers[0], now))
 	require.Equal(t, []int{2, 1}, []int{flood.runCount, other.runCount})
 }
+
+func TestSmallReadsOfALargeCompanyLeaveTwoWorkers(t *testing.T) {
+	config, now := newFixture(t).server.config, time.Unix(1, 0)
+	config.WorkerCount, config.Driver = 7, idleDriver{}
+	server, reads := NewServer(config, now), &countingJob{}
+	for range config.WorkerCount {
+		flow := newAccount("", &server.accounts.companies[0], pki.RoleWorkload).getFlow(newReads)
+		flow.companyBudget.chargeTime(time.Hour, time.Hour, now)
+		server.scheduler.submitJob(reads, flow, nil)
+		server.RunNextJob(&Worker{}, now)
+	}
+	require.Equal(t, 5, reads.runCount)
+}
