@@ -19,6 +19,9 @@ const (
 	// delayed. So those share about 3,000 messages a second, down to one per quorum.MaxHintInterval each.
 	intervalPerDelayedSubscriber = 500 * time.Microsecond
 	hintBurstCount               = 2
+	// maxRoundSubscriberCount spreads a change that every host watches, whose reads would otherwise delay all others.
+	// 10,000 hosts take 240 ms.
+	maxRoundSubscriberCount = 800
 	// hintAuthorizationInterval bounds how long a reader that lost its access learns when a key changes.
 	hintAuthorizationInterval = 10 * time.Second
 	// An authorization takes authorizationWork besides decoding a large namespace, in units of about a microsecond.
@@ -32,9 +35,13 @@ func (t *Tracker) RunRound(effects *frontend.Effects) (hasDelayedHints bool) {
 	t.mutex.Lock()
 	t.applyQueuedChanges()
 	interval := quorum.ClampHintInterval(time.Duration(t.delayedCount) * intervalPerDelayedSubscriber)
+	t.delayedCount = 0
 	t.waitingSubscribers = slices.DeleteFunc(t.waitingSubscribers, func(owner *Subscriber) bool {
-		if owner.isWaiting = owner.pacer.GetDelay(effects.Now) > 0; !owner.isWaiting {
-			due = append(due, owner)
+		owner.isWaiting = owner.pacer.GetDelay(effects.Now) > 0 || len(due) == maxRoundSubscriberCount
+		if !owner.isWaiting {
+			due, owner.roundTime = append(due, owner), effects.Now
+		} else if effects.Now.Sub(owner.roundTime) <= quorum.MaxWatchReadInterval { // A rare change slows no later hint.
+			t.delayedCount++
 		}
 		return !owner.isWaiting
 	})
@@ -42,7 +49,7 @@ func (t *Tracker) RunRound(effects *frontend.Effects) (hasDelayedHints bool) {
 		owner.pacer.Interval = interval - interval/4*time.Duration(index)/time.Duration(len(due))
 		owner.pacer.RecordEvent(effects.Now)
 	}
-	t.delayedCount, hasDelayedHints = len(t.waitingSubscribers), len(t.waitingSubscribers) > 0
+	hasDelayedHints = len(t.waitingSubscribers) > 0
 	t.mutex.Unlock()
 	for _, owner := range due {
 		owner.sendHints(effects)

@@ -23,10 +23,18 @@ func startWatchingHosts(t *testing.T, hostCount int) (*fixture, []*testHost) {
 	return f, hosts
 }
 
-func TestR6RareChangeIsHintedToAllHostsInOneRound(t *testing.T) {
+func TestR6RareChangeIsHintedToAllHostsOverAQuarterSecond(t *testing.T) {
 	f, hosts := startWatchingHosts(t, 10000)
 	f.executeBlock(node.Changes{}, testKey)
 	f.runRound()
+	hintCount := 0
+	for _, host := range hosts {
+		hintCount += host.hintCount
+	}
+	require.Equal(t, len(hosts)+maxRoundSubscriberCount, hintCount) // Each subscription starts with a hint.
+	for range roundsPerSecond / 4 {
+		f.runRound()
+	}
 	for _, host := range hosts {
 		require.Equal(t, []uint64{f.sequence}, host.lastHints.Sequences)
 		require.LessOrEqual(t, int64(host.lastHints.IntervalMs), quorum.MinHintInterval.Milliseconds())

@@ -41,7 +41,9 @@ type Subscriber struct {
 	hasJob       bool
 	isWaiting    bool // It is in Tracker.waitingSubscribers.
 	pacer        quorum.Pacer
-	summary      checkSummary
+	// roundTime is that of the latest round in which it was due.
+	roundTime time.Time
+	summary   checkSummary
 }
 
 // subscription is one watch on one connection. It is either in its topic's idle list or in one of its
