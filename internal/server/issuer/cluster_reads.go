@@ -26,7 +26,7 @@ const (
 	// flood from delaying other callers, and the last keeps a burst within the replicas' queues.
 	maxCallReadCount    = 16
 	maxSubjectReadCount = 64
-	maxReadCount        = 256
+	maxReadCount        = 1024
 )
 
 var errTooManyReads = fmt.Errorf("%w: too many reads wait for the cluster", issuerapi.ErrUnavailable)
