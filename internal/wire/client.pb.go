@@ -1287,6 +1287,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
+	//	*ReplicaMessage_HostCount
 	//	*ReplicaMessage_IssuerAdmission
 	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
 	QueueDelayMs  uint32                `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"` // With a read_reply or write_reply: how long the request waited for a worker (L2).
@@ -1482,6 +1483,15 @@ func (x *ReplicaMessage) GetMemberListUpdate() *MemberListUpdate {
 	return nil
 }
 
+func (x *ReplicaMessage) GetHostCount() uint32 {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_HostCount); ok {
+			return x.HostCount
+		}
+	}
+	return 0
+}
+
 func (x *ReplicaMessage) GetIssuerAdmission() []byte {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicaMessage_IssuerAdmission); ok {
@@ -1571,6 +1581,12 @@ type ReplicaMessage_MemberListUpdate struct {
 	MemberListUpdate *MemberListUpdate `protobuf:"bytes,14,opt,name=member_list_update,json=memberListUpdate,proto3,oneof"`
 }
 
+type ReplicaMessage_HostCount struct {
+	// The approximate number of the replica's channels, or zero for a few hundred. It precedes another message once it
+	// has changed. Needs no binding: it only paces the search for a gateway (G1).
+	HostCount uint32 `protobuf:"varint,19,opt,name=host_count,json=hostCount,proto3,oneof"`
+}
+
 type ReplicaMessage_IssuerAdmission struct {
 	IssuerAdmission []byte `protobuf:"bytes,16,opt,name=issuer_admission,json=issuerAdmission,proto3,oneof"` // An epoch's digest. A binding and that epoch precede it, as they do a read_reply.
 }
@@ -1606,6 +1622,8 @@ func (*ReplicaMessage_BackupPart) isReplicaMessage_Body() {}
 func (*ReplicaMessage_AuditPage) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_MemberListUpdate) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_HostCount) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_IssuerAdmission) isReplicaMessage_Body() {}
 
@@ -2358,7 +2376,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rhas_equal_set\x18\x02 \x01(\bR\vhasEqualSet\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
 	"\rsubscriptions\x18\x04 \x03(\rR\rsubscriptions\x12!\n" +
-	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\xcc\a\n" +
+	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\xed\a\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -2383,7 +2401,9 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"backupPart\x125\n" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
-	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12+\n" +
+	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12\x1f\n" +
+	"\n" +
+	"host_count\x18\x13 \x01(\rH\x00R\thostCount\x12+\n" +
 	"\x10issuer_admission\x18\x10 \x01(\fH\x00R\x0fissuerAdmission\x12$\n" +
 	"\x0equeue_delay_ms\x18\v \x01(\rR\fqueueDelayMsB\x06\n" +
 	"\x04body\"W\n" +
@@ -2604,6 +2624,7 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_BackupPart)(nil),
 		(*ReplicaMessage_AuditPage)(nil),
 		(*ReplicaMessage_MemberListUpdate)(nil),
+		(*ReplicaMessage_HostCount)(nil),
 		(*ReplicaMessage_IssuerAdmission)(nil),
 	}
 	type x struct{}

@@ -662,6 +662,15 @@ func (m *ReplicaMessage_MemberListUpdate) CloneVT() isReplicaMessage_Body {
 	return r
 }
 
+func (m *ReplicaMessage_HostCount) CloneVT() isReplicaMessage_Body {
+	if m == nil {
+		return (*ReplicaMessage_HostCount)(nil)
+	}
+	r := new(ReplicaMessage_HostCount)
+	r.HostCount = m.HostCount
+	return r
+}
+
 func (m *ReplicaMessage_IssuerAdmission) CloneVT() isReplicaMessage_Body {
 	if m == nil {
 		return (*ReplicaMessage_IssuerAdmission)(nil)
@@ -1923,6 +1932,23 @@ func (this *ReplicaMessage_WatchStatus) EqualVT(thatIface isReplicaMessage_Body)
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *ReplicaMessage_HostCount) EqualVT(thatIface isReplicaMessage_Body) bool {
+	that, ok := thatIface.(*ReplicaMessage_HostCount)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.HostCount != that.HostCount {
+		return false
 	}
 	return true
 }
@@ -3708,6 +3734,20 @@ func (m *ReplicaMessage_WatchStatus) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	}
 	return len(dAtA) - i, nil
 }
+func (m *ReplicaMessage_HostCount) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReplicaMessage_HostCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostCount))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x98
+	return len(dAtA) - i, nil
+}
 func (m *ReplicaMessage_DataKeyHint) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -5036,6 +5076,15 @@ func (m *ReplicaMessage_WatchStatus) SizeVT() (n int) {
 		l = m.WatchStatus.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *ReplicaMessage_HostCount) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.HostCount))
 	return n
 }
 func (m *ReplicaMessage_DataKeyHint) SizeVT() (n int) {
@@ -8558,6 +8607,26 @@ func (m *ReplicaMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &ReplicaMessage_WatchStatus{WatchStatus: v}
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &ReplicaMessage_HostCount{HostCount: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DataKeyHint", wireType)
@@ -13389,6 +13458,26 @@ func (m *ReplicaMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &ReplicaMessage_WatchStatus{WatchStatus: v}
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &ReplicaMessage_HostCount{HostCount: v}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DataKeyHint", wireType)

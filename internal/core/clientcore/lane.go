@@ -29,6 +29,8 @@ const (
 	maxWindow    = 32
 	// On a wide-area network, frames of small reads are queueSpacingFactor times the members' queueing delay apart.
 	queueSpacingFactor = 2
+	// That applies once minSpacedFrameCount are outstanding.
+	minSpacedFrameCount = 3
 	// A frame that takes congestionDelay longer than the network needs has waited in a queue.
 	congestionDelay = 20 * time.Millisecond
 )
@@ -200,7 +202,10 @@ func (h *Host) getWindow(current *lane) int {
 // isFrameDue spaces the frames of small reads on a wide-area network, where the window is too long to make
 // them fill. The spacing grows with the members' queues, so load makes frames larger there too (L1).
 func (h *Host) isFrameDue(current *lane) bool {
-	if current.kind != smallReads || h.roundTrip <= wideAreaRoundTrip || current.frameCount == 0 || current.queuedCount >= wire.MaxFrameLength {
+	if current.kind != smallReads || h.roundTrip <= wideAreaRoundTrip || current.queuedCount >= wire.MaxFrameLength {
+		return true
+	}
+	if current.frameCount < minSpacedFrameCount { // No further read is likely to join this frame.
 		return true
 	}
 	queueDelay := max(0, h.selectors[smallReads].GetMedianLatency()-h.roundTrip)

@@ -53,10 +53,7 @@ type readState struct {
 	firstSpareSource int
 	// smallFrameCount counts the frames of small reads since the latest connection.
 	smallFrameCount int
-	// Until wideEndTime, every frame asks all members.
-	wideEndTime  time.Time
-	wideDuration time.Duration
-	spareFrames  []*readFrame
+	spareFrames     []*readFrame
 }
 
 // StartRead queues the read for a frame that is sent later, so that its answer

@@ -92,7 +92,10 @@ func (h *Host) sendRoundRequests(frame *readFrame) (hasSentAll bool) {
 	var unreachable quorum.MemberSet
 	minSequence := frame.message.MinSequence
 	requests, id := frame.round.TakeRequests(), uint64(0)
-	if len(requests) > 0 {
+	isRepeated := func(request quorum.ReadRequest) bool { return request.IsRepeated }
+	if len(frame.requests) > 0 && !slices.ContainsFunc(requests, isRepeated) {
+		id = frame.requests[0].id // The gateway counts a further member's reply toward the same quorum.
+	} else if len(requests) > 0 {
 		id = h.newFrameRequestID(frame, len(requests))
 	}
 	for _, request := range requests {

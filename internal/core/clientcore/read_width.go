@@ -7,7 +7,8 @@ import (
 )
 
 // On a wide-area network the farthest members answer after the quorum, so their answers cost packets and CPU time and
-// settle nothing. While all members are healthy, a host asks only the nearest, and the others if those do not suffice (R2).
+// settle nothing. A host asks only the nearest healthy members, and the others if those do not suffice (R2). A fault or
+// an overload therefore does not multiply the packets of all later reads.
 const (
 	// wideningMargin is how long a frame may stay open beyond the round trip of the members that it has asked.
 	wideningMargin = 25 * time.Millisecond
@@ -15,24 +16,31 @@ const (
 	// round trips, and compare every member's answers.
 	wideFrameInterval     = 32
 	initialWideFrameCount = 3
-	// After a frame for which the nearest members did not suffice, all are asked for a time. That grows by wideDurationFactor
-	// if the next such frame follows at once, so one pause does not add to the load for long.
-	minWideDuration    = 2 * time.Second
-	maxWideDuration    = time.Minute
-	wideDurationFactor = 4
+	// lagPenalty is short because every host sees the same pause, and they would all load the same other members.
+	lagPenalty = 500 * time.Millisecond
 )
 
 // selectFirstMembers reorders order behind its first member, and returns how many of it the frame asks at once.
 func (h *Host) selectFirstMembers(frame *readFrame, order []int) (askedCount int) {
-	if !h.canOmitMembers(frame, order) {
+	healthyCount := 0 // They lead order.
+	for healthyCount < len(order) && frame.selector.IsHealthy(h.now, order[healthyCount]) {
+		healthyCount++
+	}
+	// A gateway releases the replies once so many have arrived.
+	askedCount = h.members.GetVoterCount() - h.members.GetFaultCount()
+	if healthyCount < askedCount || !h.canOmitMembers(frame) {
 		return len(order)
 	}
 	getRoundTrip := func(member int) time.Duration { return h.links[member].roundTrip }
-	slices.SortStableFunc(order[1:], func(first, second int) int { return cmp.Compare(getRoundTrip(first), getRoundTrip(second)) })
-	askedCount = len(order) - h.members.GetFaultCount() // A gateway releases the replies once so many have arrived.
+	compareDistances := func(first, second int) int { return cmp.Compare(getRoundTrip(first), getRoundTrip(second)) }
+	slices.SortStableFunc(order[1:healthyCount], compareDistances)
 	roundTrip := getRoundTrip(order[askedCount-1])
+	if isMuchLonger(roundTrip, h.roundTrip) { // The nearer members may have recovered.
+		return len(order)
+	}
 	// A spare member that is much farther would answer too late if it were asked only after a failure.
-	if getRoundTrip(order[askedCount]) > roundTrip+roundTrip/4 {
+	isNear := func(member int) bool { return !isMuchLonger(getRoundTrip(member), roundTrip) }
+	if askedCount < healthyCount && !slices.ContainsFunc(order[askedCount:], isNear) {
 		askedCount++
 	}
 	if askedCount < len(order) {
@@ -44,8 +52,10 @@ func (h *Host) selectFirstMembers(frame *readFrame, order []int) (askedCount int
 	return askedCount
 }
 
-func (h *Host) canOmitMembers(frame *readFrame, order []int) bool {
-	if !h.isSmallWideAreaFrame(frame) || len(order) < h.members.GetVoterCount() || h.now.Before(h.reads.wideEndTime) {
+func isMuchLonger(roundTrip, other time.Duration) bool { return roundTrip > other+other/4 }
+
+func (h *Host) canOmitMembers(frame *readFrame) bool {
+	if !h.isSmallWideAreaFrame(frame) {
 		return false
 	}
 	state := &h.reads
@@ -57,29 +67,37 @@ func (h *Host) canOmitMembers(frame *readFrame, order []int) bool {
 	}
 	// Every member must keep a pin, or f faulty ones could end it.
 	needsAll := func(read *Read) bool { return read.wasRetried || read.Message.Query.UsesPin() }
-	isUnhealthy := func(member int) bool { return !frame.selector.IsHealthy(h.now, member) }
-	return !slices.ContainsFunc(frame.reads, needsAll) && !slices.ContainsFunc(order, isUnhealthy)
+	return !slices.ContainsFunc(frame.reads, needsAll)
 }
 
-// widenFrameIfDue asks the remaining members if the frame still has an open read at its wideningTime.
+// widenFrameIfDue asks the remaining members if the frame still has an open read at its wideningTime. It waits for a
+// first answer: until then the delay is in the gateway, where further requests would only add to it.
 func (h *Host) widenFrameIfDue(frame *readFrame) {
-	if frame.wideningTime.IsZero() || !frame.isInWindow || !h.isDue(frame.wideningTime) {
+	hasAnswer := frame.round.GetAnsweredMembers() != 0
+	if frame.wideningTime.IsZero() || !frame.isInWindow || !hasAnswer || !h.isDue(frame.wideningTime) {
 		return
 	}
 	frame.wideningTime = time.Time{}
+	frame.round.ReplaceSilentSource()
 	frame.round.AskMembers(len(h.links), frame.message.MinSequence)
 	h.advanceReadFrame(frame, false)
 }
 
-// judgeFirstMembers takes a settled frame. A Byzantine member that cannot be proven false would otherwise delay every read.
+// judgeFirstMembers takes a settled frame, and penalizes the members that others had to replace. A Byzantine member
+// that cannot be proven false would otherwise delay every read.
 func (h *Host) judgeFirstMembers(frame *readFrame) {
-	state := &h.reads
-	if frame.firstMembers == 0 || h.now.Before(state.wideEndTime) || h.hasQuorum(frame.firstMembers&^frame.round.FindUnhelpfulMembers()) {
+	if frame.firstMembers == 0 {
 		return
 	}
-	if h.now.Sub(state.wideEndTime) > minWideDuration {
-		state.wideDuration = 0
+	unhelpful := frame.firstMembers & frame.round.FindUnhelpfulMembers()
+	if h.hasQuorum(frame.firstMembers &^ unhelpful) {
+		return
 	}
-	state.wideDuration = min(max(wideDurationFactor*state.wideDuration, minWideDuration), maxWideDuration)
-	state.wideEndTime = h.now.Add(state.wideDuration)
+	for member := range unhelpful.All() {
+		if frame.round.GetAnsweredMembers().Has(member) && !frame.round.ExpectsUpdate(member) {
+			frame.selector.Penalize(h.now, member)
+		} else {
+			frame.selector.PenalizeUntil(h.now.Add(lagPenalty), member)
+		}
+	}
 }

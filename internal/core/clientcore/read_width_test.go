@@ -52,3 +52,16 @@ func TestR2SomeFramesOfADistantHostAskAllMembers(t *testing.T) {
 	}
 	require.Equal(t, map[int]int{5: 62, 7: 2}, frameCounts)
 }
+
+func TestR2DistantHostAsksNoMoreMembersBesideASilentOne(t *testing.T) {
+	f := newFixture(t, siteRoundTrip)
+	var asked []int
+	for range 4 {
+		asked = f.listAskedMembers()
+	}
+	f.SetScript(replicatest.DropReplies, asked[0]) // It is also the source of the results.
+	f.listAskedMembers()
+	later := f.listAskedMembers()
+	require.Len(t, later, 5)
+	require.NotContains(t, later, asked[0])
+}

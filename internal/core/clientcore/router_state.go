@@ -32,6 +32,16 @@ func (h *Host) GetOldestStartTime() (oldest time.Time) {
 	return oldest
 }
 
+// HasSlowReads reports that the latest frame of gets has taken longer than limit.
+func (h *Host) HasSlowReads(limit time.Duration) bool {
+	return h.lanes[smallReads].frameDuration > limit
+}
+
+// IsHealthyVoter reports a voter that is neither silent nor penalized for its recent answers.
+func (h *Host) IsHealthyVoter(now time.Time, member int) bool {
+	return h.members.IsVoter(member) && h.selectors[smallReads].IsHealthy(now, member)
+}
+
 // AwaitsReply reports that the member's connection has a request without a reply.
 func (h *Host) AwaitsReply(member int) bool {
 	conn := h.links[member].conn
@@ -44,17 +54,18 @@ func (h *Host) IsBound(now time.Time, member int) bool {
 	return conn != nil && conn.boundKeys.hasAnyKey(now)
 }
 
-// HasCall reports that a Call waits for the member's connection or reply.
+// HasCall reports that a Call waits for the member's connection or reply. Those of StartQuorumCalls do not count,
+// because they need no particular member.
 func (h *Host) HasCall(member int) bool {
 	l := h.links[member]
 	if h.callCount > 0 && l.conn != nil {
 		for _, handler := range l.conn.pending {
-			if _, isCall := handler.(*Call); isCall {
+			if call, isCall := handler.(*Call); isCall && call.requestID == 0 {
 				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(l.calls, func(call *Call) bool { return !call.isDone })
+	return slices.ContainsFunc(l.calls, func(call *Call) bool { return !call.isDone && call.requestID == 0 })
 }
 
 // RequeueCalls precedes HandleDisconnected if the member may not have ended the connection. The calls that await a reply

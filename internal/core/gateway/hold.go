@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -14,6 +15,11 @@ const (
 	TickInterval = 10 * time.Millisecond
 	// maxHoldTime ends a wait for members that are silent.
 	maxHoldTime = 50 * time.Millisecond
+	// A gateway is busy while minBusyHostCount hosts wait beyond a tick. Packets are then its limit, so all that
+	// complete no quorum wait for busyHoldTime, and share one. Those of a long message do not, because of its window.
+	minBusyHostCount   = 256
+	busyHoldTime       = 15 * time.Millisecond
+	maxHeldPacketBytes = channel.MaxFragmentBytes
 	// groupCount is how many of a host's requests are counted at once. A count that was displaced costs a wait.
 	groupCount = 32
 )
@@ -27,28 +33,24 @@ type replyGroup struct {
 	replied          quorum.MemberSet
 }
 
-type hold struct {
-	host     *Host
-	deadline time.Time
-}
-
-// countReply reports whether the packet should wait. A host's channels may be divided among two gateways, so
-// each waits only until all but f of its own have replied.
-func (h *Host) countReply(group byte, member int, now time.Time) (shouldWait bool) {
+// countReply reports whether the reply awaits or completes a quorum. A host's channels may be divided among two
+// gateways, so each waits only until all but f of its own have replied. Members without a link count toward f.
+func (h *Host) countReply(group byte, member int, now time.Time) (shouldWait, completesQuorum bool) {
 	if group == 0 {
-		return false
+		return false, false
 	}
 	counted := &h.groups[group%groupCount]
 	if counted.group != group {
 		*counted = replyGroup{group: group, isTimed: true, firstReplyTimeUs: uint32(now.UnixMicro())}
 	}
 	counted.replied.Add(member)
-	shouldWait = (h.attached &^ counted.replied).GetCount() > h.owner.getFaultCount()
-	if !shouldWait && counted.isTimed {
+	shouldWait = (h.attached &^ counted.replied).GetCount() > h.owner.countSpareLinks()
+	completesQuorum = !shouldWait && counted.isTimed
+	if completesQuorum {
 		counted.isTimed = false
 		h.owner.statistics.QuorumWaits.addWait(int32(uint32(now.UnixMicro()) - counted.firstReplyTimeUs))
 	}
-	return shouldWait
+	return shouldWait, completesQuorum
 }
 
 // countHint reports whether the packet should wait. A host reads once f+1 members have hinted (R6), and the
@@ -64,80 +66,71 @@ func (h *Host) countHint(member int, now time.Time) (shouldWait bool) {
 }
 
 // scheduleRelease takes a packet from member that was queued for host.
-func (s *Switch) scheduleRelease(host *Host, group byte, member int, effects *Effects) {
-	var shouldWait bool
-	switch group {
-	case channel.HintGroup:
+func (s *Switch) scheduleRelease(host *Host, packet channel.Packet, member int, effects *Effects) {
+	shouldWait, completesQuorum, holdTime := true, false, maxHoldTime
+	switch group := packet.Group; {
+	case group == channel.HintGroup:
 		shouldWait = host.countHint(member, effects.Now)
-	case channel.DeferrableGroup:
-		shouldWait = true
-	case channel.UpdateGroup: // A key that changes in every block has many, and a host needs few of them (R5).
-		shouldWait = true
-		if !host.awaitsQuorum && !host.hasUpdate {
-			host.hasUpdate, s.updatedHosts = true, append(s.updatedHosts, host)
+	case group == channel.DeferrableGroup:
+	case group == channel.UpdateGroup: // A key that changes in every block has many, and a host needs few of them (R5).
+		if !host.awaitsQuorum {
+			holdTime = 0
 		}
+	case group == 0 && host.polled.Has(member): // The echoes of an idle host's poll are not urgent.
+		holdTime = 0
 	default:
-		shouldWait = host.countReply(group, member, effects.Now)
+		shouldWait, completesQuorum = host.countReply(group, member, effects.Now)
 		host.awaitsQuorum = shouldWait
 	}
-	if shouldWait {
+	host.polled.Remove(member)
+	switch {
+	case shouldWait && holdTime > 0:
+		s.holdPackets(host, effects.Now.Add(holdTime))
+	case s.isBusy && !completesQuorum && len(packet.Body) < maxHeldPacketBytes:
+		s.holdPackets(host, effects.Now.Add(busyHoldTime))
+	case shouldWait:
 		s.holdPackets(host, effects.Now)
-	} else {
+	default:
 		host.release(effects)
 	}
 }
 
 func (h *Host) release(effects *Effects) {
-	h.holdDeadline, h.awaitsQuorum, h.hasUpdate = time.Time{}, false, false
+	h.holdDeadline, h.awaitsQuorum = time.Time{}, false
 	effects.addSink(h.sink)
 }
 
-func (s *Switch) holdPackets(host *Host, now time.Time) {
-	if host.holdDeadline.IsZero() {
-		host.holdDeadline = now.Add(maxHoldTime)
-		s.holds = append(s.holds, hold{host: host, deadline: host.holdDeadline})
+// holdPackets releases the host's packets at the first tick from deadline on, unless something does earlier.
+func (s *Switch) holdPackets(host *Host, deadline time.Time) {
+	if host.holdDeadline.IsZero() || deadline.Before(host.holdDeadline) {
+		host.holdDeadline = deadline
+	}
+	if !host.isHeld {
+		host.isHeld, s.heldHosts = true, append(s.heldHosts, host)
 	}
 }
 
-// The polls of idle hosts and their echoes are not urgent, so they wait for the next tick, and share its packets.
-type deferredFlush struct {
-	sink       Sink
-	isDeferred *bool
-}
-
-func (s *Switch) deferFlush(sink Sink, isDeferred *bool) {
-	if !*isDeferred {
-		*isDeferred, s.deferred = true, append(s.deferred, deferredFlush{sink: sink, isDeferred: isDeferred})
-	}
-}
-
-// HandleTick releases the updates that follow a quorum, and the packets that have waited for maxHoldTime.
+// HandleTick sends the polls of idle hosts, and releases the packets whose hold has ended.
 func (s *Switch) HandleTick(effects *Effects) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, host := range s.updatedHosts {
-		if host.hasUpdate {
+	for member := range (s.polledLinks & s.statistics.LinkedMembers).All() {
+		effects.addSink(s.links[member].sink)
+	}
+	s.polledLinks = 0
+	s.heldHosts = slices.DeleteFunc(s.heldHosts, func(host *Host) bool {
+		if !host.holdDeadline.IsZero() && !effects.Now.Before(host.holdDeadline) {
 			host.release(effects)
 		}
-	}
-	clear(s.updatedHosts)
-	s.updatedHosts = s.updatedHosts[:0]
-	for _, due := range s.deferred {
-		*due.isDeferred = false
-		effects.addSink(due.sink)
-	}
-	s.deferred = nil
-	for ; len(s.holds) > 0 && !effects.Now.Before(s.holds[0].deadline); s.holds = s.holds[1:] {
-		if oldest := s.holds[0]; oldest.host.holdDeadline.Equal(oldest.deadline) {
-			oldest.host.release(effects)
-		}
-		s.holds[0] = hold{}
-	}
+		host.isHeld = !host.holdDeadline.IsZero()
+		return !host.isHeld
+	})
+	s.isBusy = len(s.heldHosts) >= minBusyHostCount
 }
 
 // NeedsTick reports that packets may wait for HandleTick.
 func (s *Switch) NeedsTick() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.holds)+len(s.updatedHosts)+len(s.deferred) > 0
+	return len(s.heldHosts) > 0 || s.polledLinks != 0
 }

@@ -53,3 +53,41 @@ func TestQuorumWaitIsCountedOncePerRequest(t *testing.T) {
 	}
 	require.Equal(t, WaitHistogram{Counts: [16]uint64{4: 1}, SumUs: 3000}, f.GetStatistics().QuorumWaits)
 }
+
+func TestRepliesShareOnePacketWhileLinksAreDown(t *testing.T) {
+	for lostCount := 1; lostCount <= 2; lostCount++ {
+		f := newFixture(t)
+		for member := 7 - lostCount; member < 7; member++ {
+			f.SetLink(member, nil, &f.effects)
+		}
+		f.effects.Flush()
+		f.hostSink.flushed = nil
+		for member := range 5 {
+			require.Empty(t, f.hostSink.flushed)
+			f.sendReply(member, 0x81, 0)
+		}
+		require.Len(t, f.hostSink.flushed, 5)
+	}
+}
+
+func TestBusyGatewaySendsWhatFollowsTheQuorumInOnePacket(t *testing.T) {
+	f := newFixture(t)
+	for range minBusyHostCount {
+		f.holdPackets(f.AddHost(&testSink{}, func() {}, &f.effects), f.effects.Now.Add(maxHoldTime))
+	}
+	runTick := func() {
+		f.effects.Now = f.effects.Now.Add(TickInterval)
+		f.HandleTick(&f.effects)
+		f.effects.Flush()
+	}
+	runTick()
+	for member := range 7 {
+		f.sendReply(member, 0x81, 0)
+	}
+	f.sendReply(0, channel.UpdateGroup, 0)
+	f.sendReply(0, 0, 0)
+	runTick()
+	require.Len(t, f.hostSink.flushed, 5)
+	runTick()
+	require.Len(t, f.hostSink.flushed, 9)
+}

@@ -44,14 +44,14 @@ type Host struct {
 	strangerBytes, strangerRouteCount int
 
 	// polled were last sent a request for an echo, and have not replied.
-	polled          quorum.MemberSet
-	isFlushDeferred bool
+	polled quorum.MemberSet
 
 	groups [groupCount]replyGroup
-	// holdDeadline is zero unless packets wait in the sink.
+	// holdDeadline is zero unless packets wait in the sink. isHeld reports that the host is in Switch.heldHosts.
 	holdDeadline time.Time
-	// awaitsQuorum reports that the latest reply waits for those of other members, and hasUpdate that an update waits.
-	awaitsQuorum, hasUpdate bool
+	isHeld       bool
+	// awaitsQuorum reports that the latest reply waits for those of other members.
+	awaitsQuorum bool
 	// hinted have sent a hint since hintTime.
 	hinted   quorum.MemberSet
 	hintTime time.Time
@@ -115,7 +115,7 @@ func (h *Host) HandlePacket(packet channel.Packet, effects *Effects) error {
 	target.sink.QueuePacket(packet)
 	if packet.Group == channel.DeferrableGroup {
 		h.polled.Add(member)
-		s.deferFlush(target.sink, &target.isFlushDeferred)
+		s.polledLinks.Add(member)
 		return nil
 	}
 	h.polled.Remove(member)

@@ -57,16 +57,21 @@ type route struct {
 }
 
 type link struct {
-	sink            Sink
-	routes          map[uint64]*route
-	lastAddress     uint64
-	isFlushDeferred bool
+	sink        Sink
+	routes      map[uint64]*route
+	lastAddress uint64
+}
+
+// Members is the part of *membership.MemberList that a Switch uses.
+type Members interface {
+	GetVoters() []int
+	GetFaultCount() int
 }
 
 // Switch is the state of one gateway.
 type Switch struct {
-	ownMember     int
-	getFaultCount func() int
+	ownMember  int
+	getMembers func() Members
 
 	mutex sync.Mutex
 	// excessPackets counts the packets beyond the allowances of all hosts.
@@ -75,17 +80,31 @@ type Switch struct {
 	links      [wire.MaxMemberCount]*link
 	hosts      map[uint64]*Host
 	lastHostID uint64
-	// holds is in the order of the deadlines.
-	holds []hold
-	// updatedHosts are released at the next tick.
-	updatedHosts []*Host
-	deferred     []deferredFlush
-	statistics   Statistics
+	// heldHosts may have packets that wait for a tick.
+	heldHosts []*Host
+	isBusy    bool
+	// polledLinks have polls of idle hosts, which share the packets of the next tick.
+	polledLinks quorum.MemberSet
+	statistics  Statistics
 }
 
-// NewSwitch returns a Switch without links, for the company of ownMember. getFaultCount returns f of the current member list.
-func NewSwitch(ownMember int, getFaultCount func() int) *Switch {
-	return &Switch{ownMember: ownMember, getFaultCount: getFaultCount, hosts: map[uint64]*Host{}}
+// NewSwitch returns a Switch without links, for the company of ownMember.
+func NewSwitch(ownMember int, getMembers func() Members) *Switch {
+	return &Switch{ownMember: ownMember, getMembers: getMembers, hosts: map[uint64]*Host{}}
+}
+
+func (s *Switch) getFaultCount() int { return s.getMembers().GetFaultCount() }
+
+// countSpareLinks returns how many of the linked voters a quorum can do without.
+func (s *Switch) countSpareLinks() int {
+	members := s.getMembers()
+	spareCount := members.GetFaultCount()
+	for _, voter := range members.GetVoters() {
+		if !s.statistics.LinkedMembers.Has(voter) {
+			spareCount--
+		}
+	}
+	return max(0, spareCount)
 }
 
 // GetStatistics returns the current figures.
@@ -140,10 +159,5 @@ func (s *Switch) HandleLinkPacket(member int, packet channel.Packet, effects *Ef
 	}
 	packet.Address = current.hostAddress
 	host.sink.QueuePacket(packet)
-	if host.polled.Has(member) && packet.Group == 0 {
-		s.deferFlush(host.sink, &host.isFlushDeferred)
-	} else {
-		s.scheduleRelease(host, packet.Group, member, effects)
-	}
-	host.polled.Remove(member)
+	s.scheduleRelease(host, packet, member, effects)
 }

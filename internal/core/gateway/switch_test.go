@@ -17,6 +17,11 @@ func (*testSink) Close()                              {}
 
 const ownMember = 6
 
+type sevenMembers struct{}
+
+func (sevenMembers) GetVoters() []int   { return []int{0, 1, 2, 3, 4, 5, 6} }
+func (sevenMembers) GetFaultCount() int { return 2 }
+
 type fixture struct {
 	*Switch
 	effects         Effects
@@ -28,7 +33,8 @@ type fixture struct {
 
 // newFixture has one host with a route to each member.
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Switch: NewSwitch(ownMember, func() int { return 2 }), effects: Effects{Now: time.Unix(1, 0)}}
+	getMembers := func() Members { return sevenMembers{} }
+	f := &fixture{Switch: NewSwitch(ownMember, getMembers), effects: Effects{Now: time.Unix(1, 0)}}
 	f.host = f.AddHost(&f.hostSink, func() { f.isAuthenticated = true }, &f.effects)
 	for member := range f.links {
 		f.SetLink(member, &f.links[member], &f.effects)

@@ -39,6 +39,10 @@ type memberChannel struct {
 	// isFailing reports that the gateways tried so far do not serve the channel.
 	isFailing bool
 	paths     []*path
+	// reopenTime is when a dispensable channel starts its handshake.
+	reopenTime time.Time
+	// hostCount is the member's latest wire.ReplicaMessage_HostCount.
+	hostCount uint32
 
 	stream   *channel.Stream
 	openTime time.Time
@@ -47,6 +51,7 @@ type memberChannel struct {
 
 func (c *memberChannel) startOpening(dial clientcore.Dial) {
 	c.state, c.dial, c.err = opening, dial, nil
+	c.reopenTime = c.router.now.Add(c.router.drawFleetDelay(reopenDelayPerHost))
 	for _, p := range c.paths {
 		p.isTried = false
 	}
@@ -105,7 +110,7 @@ func (c *memberChannel) handleRecord(source *path, encoded []byte) error {
 		return nil
 	}
 	if arrival.IsNewFragment {
-		c.arrivalTime, c.pollDelay = r.now, minPollDelay
+		c.arrivalTime, c.pollDelay, c.hasUnechoedWrite = r.now, minPollDelay, false
 	}
 	hasReceivedPart := arrival.IsNewFragment && arrival.Flags&channel.FlagMore != 0
 	hasDeliveredPart := flightBytes-stream.GetSentBytes() >= channel.MaxFragmentBytes && stream.GetSentBytes()+stream.GetUnsentBytes() > 0
@@ -126,7 +131,9 @@ func (c *memberChannel) handleRecord(source *path, encoded []byte) error {
 		if err := wire.DecodeBounded(encoded, message); err != nil {
 			return fmt.Errorf("decode a message of %d bytes: %w", len(encoded), err)
 		}
-		if err := r.host.HandleMessage(r.now, c.member, message, len(encoded)); err != nil {
+		if report, isReport := message.Body.(*wire.ReplicaMessage_HostCount); isReport {
+			c.recordHostCount(report.HostCount)
+		} else if err := r.host.HandleMessage(r.now, c.member, message, len(encoded)); err != nil {
 			return err
 		}
 	}
@@ -148,8 +155,18 @@ func (s sender) Queue(messages ...wire.Encodable) error {
 	}
 	for _, message := range messages {
 		s.stream.QueueMessage(wire.AppendEncoded(nil, message, message.SizeVT()), 0)
+		if request, _ := message.(*wire.ClientMessage); request.GetWrite() != nil && s.canOmitEcho() {
+			s.stream.OmitLastEcho()
+		}
 	}
 	return nil
+}
+
+// canOmitEcho reports that the latest write needs no echo before its reply. On a wide-area network no reply comes in
+// time to carry it, so each member's would take a packet. The next read or poll still exposes a dropped write.
+func (s sender) canOmitEcho() bool {
+	isIdle := s.stream.GetSentBytes()+s.stream.GetUnsentBytes() <= channel.MaxFragmentBytes
+	return isIdle && s.channel.router.quorumRoundTrip > roundTripResolution
 }
 
 func (s sender) Close() {

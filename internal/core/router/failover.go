@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -45,9 +47,10 @@ type routeState struct {
 	slowCount int
 	lastDelay time.Duration
 
-	// arrivalTime is that of the last echo or new fragment.
-	arrivalTime time.Time
-	pollDelay   time.Duration
+	// arrivalTime is that of the last echo or new fragment, or of the first write since that needs no echo.
+	arrivalTime      time.Time
+	hasUnechoedWrite bool
+	pollDelay        time.Duration
 	transferState
 }
 
@@ -99,7 +102,10 @@ func (c *memberChannel) applyEcho() {
 		return
 	}
 	delay := now.Sub(c.awaited.sendTime)
-	c.roundTrip = min(c.roundTrip, delay)
+	if delay < c.roundTrip {
+		c.roundTrip = delay
+		c.router.updateQuorumRoundTrip()
+	}
 	if c.slowCount++; delay < c.getRoundTrip()+slowMargin || c.isBehindTransfer() {
 		c.slowCount = 0
 	}
@@ -124,12 +130,28 @@ func (c *memberChannel) applyEcho() {
 
 func (c *memberChannel) isSlow() bool { return c.slowCount >= slowEchoCount }
 
-// getRoundTrip trusts a long round trip once a correct gateway has measured it.
+// getRoundTrip returns the delay of an echo without queues. It
+// trusts a long round trip once a correct gateway has measured it.
 func (c *memberChannel) getRoundTrip() time.Duration {
 	if c.roundTrip > maxUnconfirmedRoundTrip && c.sampledCount+1 < c.router.getSufficientWidth() {
 		return maxUnconfirmedRoundTrip
 	}
-	return c.roundTrip
+	return c.roundTrip + c.getHoldAllowance()
+}
+
+// updateQuorumRoundTrip finds the q-th shortest round trip of the open channels, which is zero without q of them.
+func (r *Router) updateQuorumRoundTrip() {
+	var buffer [wire.MaxMemberCount]time.Duration
+	roundTrips := buffer[:0]
+	for _, c := range r.channels {
+		if c.state == open {
+			roundTrips = append(roundTrips, c.roundTrip)
+		}
+	}
+	r.quorumRoundTrip = 0
+	if spareCount := len(roundTrips) - r.host.GetMembers().GetQuorumSize(); spareCount >= 0 {
+		r.quorumRoundTrip = min(orderstat.SelectKthHighest(roundTrips, spareCount+1), maxUnconfirmedRoundTrip)
+	}
 }
 
 // handleLostRoute takes a gateway's unauthenticated report that a route has ended.
@@ -155,11 +177,30 @@ func (c *memberChannel) handleLostRoute(p *path, cause error) {
 }
 
 // scheduleHintPoll counts from the channel that has been silent longest, so that all share one packet.
+// In a large fleet it omits the poll while q channels are in use: f+1 correct members' hints then arrive.
 func (r *Router) scheduleHintPoll() {
+	if r.isHintPollDue = false; r.hostCount > 0 && r.hasQuorumOfActiveChannels() {
+		return
+	}
 	r.isHintPollDue = r.host.HasSubscriptions() && slices.ContainsFunc(r.channels, func(c *memberChannel) bool {
 		isSilent := c.state == open && c.current != nil && c.awaited.number == 0
-		return isSilent && r.isDue(c.arrivalTime.Add(quorum.AlignPollDelay(c.arrivalTime, hintPollInterval)))
+		return isSilent && r.isDue(c.getHintPollTime())
 	})
+}
+
+// hasQuorumOfActiveChannels schedules the time at which the result can change.
+func (r *Router) hasQuorumOfActiveChannels() bool {
+	activeCount := 0
+	for _, c := range r.channels {
+		if c.current != nil && r.host.HasSubscriptions() && !r.isDue(c.getHintPollTime()) {
+			activeCount++
+		}
+	}
+	return activeCount >= r.host.GetMembers().GetQuorumSize()
+}
+
+func (c *memberChannel) getHintPollTime() time.Time {
+	return c.arrivalTime.Add(quorum.AlignPollDelay(c.arrivalTime, hintPollInterval))
 }
 
 func (c *memberChannel) advanceRoute() {
@@ -168,6 +209,7 @@ func (c *memberChannel) advanceRoute() {
 		c.replaceRoute()
 		return
 	}
+	wasFailing := c.isFailing
 	if c.isFailing = false; !r.hasDemand {
 		return
 	}
@@ -183,7 +225,10 @@ func (c *memberChannel) advanceRoute() {
 	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getRoundTrip()+lateMargin+c.getTransferDelay()))
 	// A gateway with a stolen channel key can end the handshake itself and send echoes, but it cannot bind (K6).
 	c.isFailing = isLate || (!r.host.IsBound(r.now, c.member) && r.isStalled())
-	if c.isFailing || (c.isSlow() && c.awaited.number != 0) {
+	if c.isFailing && !wasFailing && r.isQuorumHealthy {
+		r.scheduleDeadline(r.now) // The next TakeEffects counts this channel.
+	}
+	if needsRepair := c.isFailing || (c.isSlow() && c.awaited.number != 0); needsRepair && !c.isDispensable() {
 		c.compareGateways(isLate)
 	}
 }

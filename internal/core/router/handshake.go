@@ -35,6 +35,13 @@ func (c *memberChannel) advanceHandshakes() {
 	if isRunning && (!r.hasDemand || !r.isDue(hedgeTime)) {
 		return
 	}
+	if c.isDispensable() && (isRunning || !r.isDue(c.reopenTime)) {
+		return
+	}
+	if c.isDispensable() && c.err != nil { // Its member is the likely cause, so another gateway would fare no better.
+		c.fail(c.err)
+		return
+	}
 	p, dialTime := c.choosePath()
 	if p != nil {
 		c.openRoute(p)
@@ -103,8 +110,9 @@ func (r *Router) EndHandshake(now time.Time, handshake *Handshake, exporter chan
 		return
 	}
 	if c.err = err; err != nil {
-		p.closeRoute()
-		r.penalizePath(p)
+		if p.closeRoute(); !c.isDispensable() {
+			r.penalizePath(p)
+		}
 		return
 	}
 	for _, other := range c.paths {
@@ -120,6 +128,7 @@ func (r *Router) EndHandshake(now time.Time, handshake *Handshake, exporter chan
 		r.firstOpenTime = now
 	}
 	p.handshake, c.state, c.stream, c.openTime = nil, open, exporter.NewStream(channel.HostEnd), now
+	c.recordHostCount(0)
 	c.resetRoute(p, handshake.roundTrip)
 	r.orderGateways()
 	connection := clientcore.Connection{

@@ -87,7 +87,7 @@ func (c *memberChannel) sendProbeIfDue(p *path) {
 // fluctuate, so the probe's time beyond the shortest round trip counts twice, and once more for each recent failover.
 func (c *memberChannel) getFailoverDelay(p *path) time.Duration {
 	now, queueDelay := c.router.now, p.probeRoundTrip-c.roundTrip
-	delay := p.probeRoundTrip + queueDelay + slowMargin
+	delay := p.probeRoundTrip + c.getHoldAllowance() + queueDelay + slowMargin
 	for _, other := range c.paths {
 		if other.hasFailed(now) {
 			delay += queueDelay

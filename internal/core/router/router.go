@@ -67,6 +67,9 @@ type Router struct {
 	gateways []*gateway
 	channels []*memberChannel
 	search
+	fleetState
+	// quorumRoundTrip is the result of updateQuorumRoundTrip.
+	quorumRoundTrip time.Duration
 	// firstOpenTime is when a member's first channel last opened, and sampleTime when sampleHomeGateways is due.
 	firstOpenTime, sampleTime time.Time
 }
@@ -104,6 +107,7 @@ func (r *Router) TakeEffects(now time.Time, effects *Effects) {
 	effects.Dials, r.hasDemand = nil, r.host.HasDemand()
 	r.sendFragments()
 	r.scheduleHintPoll()
+	r.updateQuorumHealth()
 	for _, c := range r.channels {
 		switch c.state {
 		case opening:

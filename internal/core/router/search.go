@@ -42,6 +42,7 @@ func (r *Router) orderGateways() {
 	for len(r.gateways) < configuredCount+members.GetMemberCount() {
 		r.gateways = append(r.gateways, &gateway{index: len(r.gateways)})
 	}
+	r.updateQuorumRoundTrip()
 	voters := members.GetVoters()
 	first := r.firstVoter % len(voters)
 	voters = slices.Concat(voters[first:], voters[:first])
@@ -139,7 +140,7 @@ func (r *Router) advanceSearch() {
 	if r.now.Sub(r.needTime) > slowSearchInterval {
 		r.extraWidth = 0
 	}
-	if !r.hasDemand || !r.needsMoreGateways() {
+	if !r.hasDemand || r.isQuorumHealthy || !r.needsMoreGateways() {
 		r.widenTime = time.Time{}
 		return
 	}
@@ -150,6 +151,7 @@ func (r *Router) advanceSearch() {
 		if width >= r.getSufficientWidth() {
 			r.widenTime = r.drawTime(slowSearchInterval)
 		}
+		r.widenTime = r.widenTime.Add(r.drawFleetDelay(searchDelayPerHost))
 	}
 	if width < len(r.order) && r.isDue(r.widenTime) {
 		r.extraWidth, r.widenTime = r.extraWidth+1, time.Time{}

@@ -48,7 +48,11 @@ func (c *memberChannel) sendNextRecord() (hasSentFragment bool) {
 		if g.isUnflushed = true; c.isSendingLongMessage() {
 			g.transferTime = c.router.now
 		}
-		c.awaitEcho()
+		if c.stream.NeedsEcho() {
+			c.awaitEcho()
+		} else if !c.hasUnechoedWrite {
+			c.hasUnechoedWrite, c.arrivalTime = true, c.router.now
+		}
 		return true
 	}
 	if c.stream.OwesAcknowledgement() {

@@ -41,6 +41,8 @@ type Channel struct {
 	attachmentNumber uint64
 	// repeatTime is when the replies that attachments have repeated will be paid for.
 	repeatTime time.Time
+	// hostCount is the last that was sent.
+	hostCount uint32
 	// strangerLink counts the channel until it has a session.
 	strangerLink                     *Link
 	openTime, detachTime, recordTime time.Time
@@ -98,6 +100,11 @@ func (c *Channel) Queue(messages ...wire.Encodable) error {
 	}
 	if c.stream.GetUnsentBytes() > maxUnsentBytes {
 		return errQueueFull
+	}
+	if hostCount := c.terminator.hostCount.Load(); hostCount != c.hostCount {
+		c.hostCount = hostCount
+		report := &wire.ReplicaMessage{Body: &wire.ReplicaMessage_HostCount{HostCount: hostCount}}
+		c.stream.QueueMessage(wire.Encode(report), channel.DeferrableGroup)
 	}
 	for _, message := range messages {
 		reply, _ := message.(*wire.ReplicaMessage)

@@ -24,6 +24,8 @@ const (
 	detachedTimeout   = 10 * time.Second
 	idleTimeout       = time.Hour
 	idleSweepInterval = time.Minute
+	// A fleet below minReportedHostCount can search for gateways all at once.
+	minReportedHostCount = 512
 )
 
 // Connection is the part of *frontend.Connection, which documents the methods, that a channel drives.
@@ -50,10 +52,15 @@ type Counters struct {
 
 // Terminator holds the channels of one replica.
 type Terminator struct {
+	// ExtraHostCount lets a few simulated hosts stand for a fleet. It is set before the first tick.
+	ExtraHostCount int
+
 	counters *Counters
 	driver   Driver
 	// sweepTime belongs to HandleTick.
 	sweepTime time.Time
+	// hostCount is the value of wire.ReplicaMessage_HostCount at the latest tick.
+	hostCount atomic.Uint32
 
 	// mutex may be taken under a channel's.
 	mutex    sync.Mutex
@@ -99,9 +106,22 @@ func (t *Terminator) removeChannel(removed *Channel) {
 	}
 }
 
+// roundHostCount keeps previousCount while channelCount is near it, because each change is sent to every host.
+func roundHostCount(channelCount int, previousCount uint32) uint32 {
+	count := uint32(channelCount)
+	switch {
+	case count > previousCount/2 && count < previousCount+previousCount/2:
+		return previousCount
+	case count < minReportedHostCount:
+		return 0
+	}
+	return count
+}
+
 // HandleTick sends the echoes that are due, continues after read delays, and ends the channels that have expired.
 func (t *Terminator) HandleTick(effects *frontend.Effects) {
 	t.mutex.Lock()
+	t.hostCount.Store(roundHostCount(len(t.channels)+t.ExtraHostCount, t.hostCount.Load()))
 	due, swept := t.timed, []*Channel(nil)
 	if t.timed = nil; effects.Now.Sub(t.sweepTime).Abs() >= idleSweepInterval {
 		t.sweepTime = effects.Now

@@ -52,7 +52,7 @@ func NewGateway(config GatewayConfig) *Gateway {
 	if config.WrapSink == nil {
 		config.WrapSink = func(sink gateway.Sink) gateway.Sink { return sink }
 	}
-	core := gateway.NewSwitch(config.OwnMember, func() int { return config.GetMembers().GetFaultCount() })
+	core := gateway.NewSwitch(config.OwnMember, func() gateway.Members { return config.GetMembers() })
 	return &Gateway{config: config, isStarted: make(chan struct{}), isStopped: make(chan struct{}), core: core}
 }
 

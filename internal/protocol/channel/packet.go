@@ -130,7 +130,7 @@ func GetMessageGroup(message *wire.ReplicaMessage) byte {
 		return HintGroup
 	case *wire.ReplicaMessage_ReadUpdate:
 		return UpdateGroup
-	case *wire.ReplicaMessage_WatchStatus:
+	case *wire.ReplicaMessage_WatchStatus, *wire.ReplicaMessage_DataKeyHint:
 		return DeferrableGroup
 	}
 	return GetReplyGroup(message.GetRequestId())

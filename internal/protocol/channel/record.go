@@ -37,6 +37,8 @@ const (
 	// FlagProbe marks a record that measures a gateway without moving the channel there, and the replica's reply, which
 	// echoes it. Neither changes the stream. The channel's ID follows the flags.
 	FlagProbe
+	// FlagNoEcho marks a fragment whose echo can wait for the next record in the other direction.
+	FlagNoEcho
 
 	flagsWithID = FlagAttach | FlagProbe
 )

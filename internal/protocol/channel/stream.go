@@ -91,6 +91,12 @@ func (s *Stream) QueueMessage(message []byte, group byte) {
 	}
 }
 
+// OmitLastEcho sets FlagNoEcho in the last fragment. It directly follows QueueMessage.
+func (s *Stream) OmitLastEcho() { s.unacknowledged[len(s.unacknowledged)-1].flags |= FlagNoEcho }
+
+// NeedsEcho reports that the fragment that SendNextFragment has just sent lacks FlagNoEcho.
+func (s *Stream) NeedsEcho() bool { return s.unacknowledged[s.sentCount-1].flags&FlagNoEcho == 0 }
+
 func (s *Stream) queueFragment(queued fragment) {
 	s.unacknowledged, s.queuedBytes = append(s.unacknowledged, queued), s.queuedBytes+queued.getCost()
 }
@@ -215,7 +221,8 @@ func (s *Stream) HandleRecord(encoded []byte) (Arrival, error) {
 			s.complete = candidate
 		}
 	}
-	s.owesEcho = s.owesEcho || s.complete.number > previousNumber && (len(r.fragment) > 0 || r.flags&FlagAttach != 0)
+	requestsEcho := (len(r.fragment) > 0 && r.flags&FlagNoEcho == 0) || r.flags&FlagAttach != 0
+	s.owesEcho = s.owesEcho || (s.complete.number > previousNumber && requestsEcho)
 	return arrival, s.applyAcknowledgement(r.consumedCount)
 }
 

@@ -73,6 +73,13 @@ func (r *ReadRound) RequestAllResults() { r.withResults = r.canSendResults }
 // the one that lags. It suits small results on a network where a third round would be late.
 func (r *ReadRound) AllowSpareSource() { r.hasSpareSource = true }
 
+// ReplaceSilentSource has the next member that is asked send the results too, unless a source has answered.
+func (r *ReadRound) ReplaceSilentSource() {
+	if r.withResults&r.answered == 0 && len(r.unasked) > 0 && r.canSendResults.Has(r.unasked[0]) {
+		r.withResults.Add(r.unasked[0])
+	}
+}
+
 // AddCandidate adds a member that has become reachable, unless it has answered or still may.
 func (r *ReadRound) AddCandidate(member int) {
 	if !(r.answered | r.pending).Has(member) && !slices.Contains(r.unasked, member) {

@@ -115,6 +115,13 @@ func (s *Selector) Penalize(now time.Time, member int) {
 	health.penaltyEnd = now.Add(min(penaltyFactor*max(s.GetTimeout(), health.latency), maxPenalty))
 }
 
+// PenalizeUntil is Penalize with a given end. It shortens no penalty.
+func (s *Selector) PenalizeUntil(endTime time.Time, member int) {
+	if health := s.getHealth(member); endTime.After(health.penaltyEnd) {
+		health.penaltyEnd = endTime
+	}
+}
+
 // IsSilent reports that the member has owed an answer for longer than the timeout. It stays silent
 // until it answers or reconnects, so it needs no probe.
 func (s *Selector) IsSilent(now time.Time, member int) bool {

@@ -81,7 +81,7 @@ func (s *Simulation) listGateways() []*gatewayMachine {
 
 func (s *Simulation) startGateway(target *gatewayMachine, owner *process) {
 	if target.findProcess() == nil {
-		core := gateway.NewSwitch(target.replica.member, func() int { return s.ledger.getLatestEpoch().GetFaultCount() })
+		core := gateway.NewSwitch(target.replica.member, func() gateway.Members { return s.ledger.getLatestEpoch() })
 		target.running = &gatewayProcess{gatewayMachine: target, simulation: s, owner: owner, core: core, links: make([]*gatewayLink, len(s.companies))}
 	}
 }

@@ -14,6 +14,8 @@ type GatewayOptions struct {
 	FaultInterval time.Duration
 	// With HasLies, those faults also make the separate gateways and those of Byzantine members Byzantine, beyond the end of the faults.
 	HasLies bool
+	// ExtraHostCount is added to the size of the fleet that replicas report.
+	ExtraHostCount int
 }
 
 // drawGatewayOptions has its own stream, so a seed's other options do not depend on it.
@@ -25,6 +27,7 @@ func drawGatewayOptions(seed uint64) GatewayOptions {
 	return GatewayOptions{
 		SeparateCount: drawElement(r, 0, 1, 2, 2, 3),
 		FaultInterval: drawElement(r, 0, 300*time.Millisecond, time.Second), HasLies: r.drawBool(0.6),
+		ExtraHostCount: drawElement(r, 0, 0, 600),
 	}
 }
 

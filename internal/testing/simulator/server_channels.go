@@ -22,6 +22,7 @@ func (p *process) openLinkServer() {
 	s := p.simulation
 	p.links = &linkServer{owner: p}
 	p.links.Terminator = terminator.New(p.links, &s.channelCounters)
+	p.links.ExtraHostCount = s.options.Gateways.ExtraHostCount
 	p.links.scheduleTick()
 	s.startGateway(p.gateway, p)
 	s.scheduleAfter(0, s.maintainGatewayLinks) // A gateway serves its first host after its first dials.
