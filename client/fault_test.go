@@ -284,15 +284,13 @@ func TestWritesBeyondCapacityAreRefusedWithoutEffect(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		return reply
 	}), allMembers...)
-	const putTimeout = 15 * time.Second
 	var savedCount, refusedCount atomic.Uint64
 	var writers sync.WaitGroup
 	// The writes start at a fixed rate, because a fixed number of callers is only slowed.
 	for ; refusedCount.Load() == 0 && !t.Failed(); time.Sleep(time.Millisecond) {
 		writers.Go(func() {
-			ctx, cancel := context.WithTimeout(c.ctx, putTimeout)
-			defer cancel()
-			if _, err := session.Put(ctx, testKey, make([]byte, 16<<10)); errors.Is(err, client.ErrOverloaded) {
+			// A short deadline would end writes that are already sent, if a slow machine cannot drain the backlog by then.
+			if _, err := session.Put(c.ctx, testKey, make([]byte, 16<<10)); errors.Is(err, client.ErrOverloaded) {
 				refusedCount.Add(1)
 			} else if assert.NoError(t, err) {
 				savedCount.Add(1)

@@ -22,6 +22,10 @@ const (
 	deferralTimeoutDivisor = 3
 	// maxDeferredCount bounds the deferred requests of a lane, each of which holds its caller's goroutine.
 	maxDeferredCount = 8192
+	// maxDeferredBytes bounds the deferred writes of a lane once its arrivals have been in excess for lastingSampleCount
+	// samples. The start of a fixed number of callers causes a shorter excess, and must not be refused.
+	maxDeferredBytes   = 32 << 20
+	lastingSampleCount = 8
 )
 
 // A balance adds arrivalWeight for each operation that starts, and departureWeight for each that is served. So it
@@ -128,12 +132,22 @@ func (h *Host) shouldDefer(o *Operation) bool {
 func (o *Operation) deferOperation() {
 	o.leaveQueue()
 	o.wasDeferred, o.lane.deferred = true, append(o.lane.deferred, o)
+	if o.write != nil {
+		o.deferredBytes = int32(len(o.write.Transaction))
+		o.lane.deferredBytes += int(o.deferredBytes)
+	}
 }
 
 func (l *lane) takeDeferred() *Operation {
 	oldest := l.deferred[0]
 	l.deferred[0], l.deferred = nil, l.deferred[1:]
+	l.deferredBytes -= int(oldest.deferredBytes)
 	return oldest
+}
+
+func (l *lane) exceedsDeferralLimits() bool {
+	return len(l.deferred) > maxDeferredCount ||
+		(l.deferredBytes > maxDeferredBytes && l.load.excessSampleCount >= lastingSampleCount)
 }
 
 // resumeDeferred queues up to maxCount of the oldest deferred requests again.
@@ -148,7 +162,7 @@ func (h *Host) refuseDeferred(current *lane) {
 	for len(current.deferred) > 0 {
 		oldest := current.deferred[0]
 		refusalTime := oldest.startTime.Add(oldest.CallerDeadline.Sub(oldest.startTime) / deferralTimeoutDivisor)
-		if !oldest.isDone && len(current.deferred) <= maxDeferredCount && (oldest.CallerDeadline.IsZero() || !h.isDue(refusalTime)) {
+		if !oldest.isDone && !current.exceedsDeferralLimits() && (oldest.CallerDeadline.IsZero() || !h.isDue(refusalTime)) {
 			break
 		}
 		h.completeOperation(current.takeDeferred(), ErrOverloaded)

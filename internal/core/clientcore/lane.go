@@ -74,6 +74,8 @@ type Operation struct {
 	position *fairqueue.Entry[*Operation]
 	// isRefusable is set for a read that is not exempt, and for a write that is not a command.
 	isRefusable, wasDeferred, isDone bool
+	// deferredBytes is its part of lane.deferredBytes.
+	deferredBytes int32
 }
 
 // IsDone reports that the operation has completed or was canceled.
@@ -94,7 +96,8 @@ type lane struct {
 	// maxFrameLength follows the replicas' queueing delay.
 	maxFrameLength int
 	// deferred holds the requests that wait for the end of an overload, oldest first.
-	deferred []*Operation
+	deferred      []*Operation
+	deferredBytes int
 	// sendTime is that of the last frame.
 	sendTime time.Time
 	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.

@@ -2,12 +2,14 @@ package clientcore_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestL2LoopIsNotRefusedBesideFloodThatFillsFrames(t *testing.T) {
@@ -38,7 +40,8 @@ func TestL2LoopIsNotRefusedBesideFloodThatFillsFrames(t *testing.T) {
 				}
 				flood := f.startRepeatedly(int(3*time.Second/floodInterval), floodInterval, func() *request { return start(f.session) })
 				isFlooding = false
-				require.Less(t, len(listAdmitted(t, flood)), len(flood), "expected an overload")
+				decided := flood[:len(flood)/3] // A refusal takes 2 s.
+				require.Less(t, len(listAdmitted(t, decided)), len(decided)*3/4, "expected an overload")
 				f.requireSuccess(calls...)
 				require.Greater(t, len(calls), 2*loop.callerCount)
 			})
@@ -104,5 +107,22 @@ func TestL2LastingFloodWithoutDeadlinesKeepsBoundedBacklog(t *testing.T) {
 		peakCount = max(peakCount, outstandingCount)
 		f.runFor(slowFrameDelay)
 	}
-	require.Less(t, peakCount, maxDeferredCount+4*readsPerFrame)
+	// A read is deferred once it has missed a frame, so the last two batches are not.
+	require.InDelta(t, maxDeferredCount+2*readsPerFrame, peakCount, wire.MaxFrameLength)
+}
+
+func TestL2LastingFloodOfLargeWritesKeepsBoundedBacklog(t *testing.T) {
+	const valueBytes, maxDeferredBytes = 200 << 10, 32 << 20
+	f := newFixture(t, localRoundTrip)
+	f.delayReplies(slowFrameDelay)
+	value, outstandingCount, peakCount := strings.Repeat("v", valueBytes), 0, 0
+	for range 5 * time.Second / slowFrameDelay {
+		for range 15 {
+			outstandingCount++
+			f.startWrite(f.session, testKey, value).onCompletion = func() { outstandingCount-- }
+		}
+		peakCount, f.sent = max(peakCount, outstandingCount), nil
+		f.runFor(slowFrameDelay)
+	}
+	require.Less(t, peakCount*valueBytes, 2*maxDeferredBytes) // That includes the writes that are not yet deferred.
 }
