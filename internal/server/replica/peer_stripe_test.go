@@ -32,9 +32,10 @@ func waitForStripes(t *testing.T, link *stripe.Link) {
 	require.Eventually(t, func() bool { return link.GetStatistics().StripeCount == expectedStripeCount }, testTimeout, pollInterval)
 }
 
-func TestDistantPeerSendsOverStripes(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, testFileLimit)
+// dialStripedLink returns a link of member 1 with its stripes. It returns nil if the test process did not run for so
+// long that the replica may have ended the link for peerIdleTimeout.
+func dialStripedLink(t *testing.T, f *fixture) *stripe.Link {
+	pollTime, wasStalled := time.Now(), false
 	dialReplica := func(ctx context.Context, options transport.Options) (*transport.Conn, error) {
 		tcp, err := net.Dial("tcp", f.genesis.Epoch.Members[0].PeerAddress)
 		if err != nil {
@@ -46,9 +47,27 @@ func TestDistantPeerSendsOverStripes(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, conn.Send(f.buildBinding(conn, 1)))
 	link := stripe.UpgradeDialed(conn, dialReplica)
-	defer link.Close()
+	t.Cleanup(link.Close)
 	go func() { _, _ = link.ReadFrame() }()
-	waitForStripes(t, link)
+	require.Eventually(t, func() bool {
+		wasStalled, pollTime = time.Since(pollTime) > peerIdleTimeout-peerKeepaliveInterval, time.Now()
+		return wasStalled || link.GetStatistics().StripeCount == expectedStripeCount
+	}, testTimeout, pollInterval)
+	if wasStalled {
+		return nil
+	}
+	return link
+}
+
+func TestDistantPeerSendsOverStripes(t *testing.T) {
+	t.Parallel()
+	var f *fixture
+	var link *stripe.Link
+	for attemptCount := 0; link == nil; attemptCount++ {
+		require.Less(t, attemptCount, 5, "the test process stalled in every attempt")
+		f = startFixture(t, testFileLimit)
+		link = dialStripedLink(t, f)
+	}
 	require.NoError(t, link.Send(buildStatus(7)))
 	waitForEvents[node.MessageReceived](t, f.script, 1)
 	require.EqualValues(t, 7, f.script.listMessages()[0].GetStatus().View)

@@ -35,14 +35,18 @@ func FetchGatewayPage(gateway *devcluster.Process, path string) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	response, err := (&http.Client{Timeout: OperationTimeout}).Get("http://" + settings.MetricsAddress + path)
+	return fetchPage(gateway.Name, settings.MetricsAddress, path)
+}
+
+func fetchPage(processName, metricsAddress, path string) (string, error) {
+	response, err := (&http.Client{Timeout: OperationTimeout}).Get("http://" + metricsAddress + path)
 	if err != nil {
 		return "", err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s: %s: %s: %s", gateway.Name, path, response.Status, body)
+		err = fmt.Errorf("%s: %s: %s: %s", processName, path, response.Status, body)
 	}
 	return string(body), err
 }
@@ -50,9 +54,16 @@ func FetchGatewayPage(gateway *devcluster.Process, path string) (string, error) 
 // SumGatewayMetric returns the sum of all series of the metric heptad_gateway_NAME.
 func SumGatewayMetric(gateway *devcluster.Process, name string) (sum float64, err error) {
 	page, err := FetchGatewayPage(gateway, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	return sumMetric(page, "heptad_gateway_"+name)
+}
+
+func sumMetric(page, name string) (sum float64, err error) {
 	for line := range strings.Lines(page) {
 		series, text, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if metric, _, _ := strings.Cut(series, "{"); metric == "heptad_gateway_"+name {
+		if metric, _, _ := strings.Cut(series, "{"); metric == name {
 			value, err := strconv.ParseFloat(text, 64)
 			if err != nil {
 				return 0, err
@@ -60,7 +71,7 @@ func SumGatewayMetric(gateway *devcluster.Process, name string) (sum float64, er
 			sum += value
 		}
 	}
-	return sum, err
+	return sum, nil
 }
 
 // WaitForGatewayLinks waits until each gateway has links to exactly expectedCount voters.

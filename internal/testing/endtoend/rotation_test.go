@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,19 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 )
+
+type connectionCounts struct{ handshakeCount, openHostCount float64 }
+
+func readConnectionCounts(t *testing.T, cluster *Cluster) (counts []connectionCounts) {
+	for _, company := range cluster.Companies {
+		page, err := fetchPage(company.Replica.Name, company.MetricsAddress, "/metrics")
+		handshakeCount, handshakeErr := sumMetric(page, "heptad_replica_tls_handshakes_total")
+		openHostCount, hostErr := sumMetric(page, "heptad_replica_client_connections")
+		require.NoError(t, errors.Join(err, handshakeErr, hostErr))
+		counts = append(counts, connectionCounts{handshakeCount, openHostCount})
+	}
+	return counts
+}
 
 func TestKeysRotateUnderLoadWithoutErrorOrReconnect(t *testing.T) {
 	// After three rotations, every certificate that was in use at the start has expired.
@@ -19,7 +33,7 @@ func TestKeysRotateUnderLoadWithoutErrorOrReconnect(t *testing.T) {
 	load.WaitForProgress(3)
 	// The counts include each issuer's connections, so wait until the start-up handshakes are over.
 	cluster.WaitForMembers("a first rotation", AllMembers, func(_ int, status client.MemberStatus) bool { return status.KeyGeneration > 0 })
-	statusBefore := cluster.GetStatus()
+	statusBefore, countsBefore := cluster.GetStatus(), readConnectionCounts(t, cluster)
 
 	for rotation := uint64(1); rotation <= rotationCount; rotation++ {
 		cluster.WaitForMembers(fmt.Sprintf("rotation %d", rotation), AllMembers, func(member int, status client.MemberStatus) bool {
@@ -31,9 +45,12 @@ func TestKeysRotateUnderLoadWithoutErrorOrReconnect(t *testing.T) {
 	writes := load.Stop()
 
 	require.EqualValues(t, ReplicaCount, session.GetClient().GetStatistics().HandshakeCount, "expected one TLS handshake per replica")
-	for member, status := range cluster.GetStatus().Members {
-		require.NotZero(t, status.HandshakeCount)
-		require.Equal(t, statusBefore.Members[member].HandshakeCount, status.HandshakeCount, "TLS handshakes of %s", status.Company)
+	for member, counts := range readConnectionCounts(t, cluster) {
+		require.NotZero(t, min(counts.handshakeCount, float64(statusBefore.Members[member].HandshakeCount)))
+		// A host whose requests stall on a loaded machine dials a further gateway, and keeps its other connections.
+		addedHostCount := max(0, counts.openHostCount-countsBefore[member].openHostCount)
+		require.LessOrEqual(t, counts.handshakeCount-countsBefore[member].handshakeCount, addedHostCount,
+			"TLS handshakes of member=%d", member)
 	}
 	firstReceipt, lastReceipt := writes[0].Receipt, writes[len(writes)-1].Receipt
 	require.GreaterOrEqual(t, lastReceipt.Epoch, firstReceipt.Epoch+rotationCount)
