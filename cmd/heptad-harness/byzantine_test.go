@@ -19,8 +19,6 @@ import (
 // guardCase is a short run on a new cluster. The view can change during the set-up, so a case with
 // changesView must name the primary by its role, not as replica 0.
 type guardCase struct {
-	// randomRule, if set, must have a count in one of the runs.
-	randomRule string
 	// The defaults are 4 replicas, 7 hosts, values of 64 bytes, a duration of 2 s and a rotation interval of 15 min.
 	replicaCount, hostCount, valueBytes int
 	duration, rotationInterval          string
@@ -76,9 +74,6 @@ func runUntilLiesAreSent(t *testing.T, binary string, testCase guardCase) {
 	for range maxRunCount {
 		result := runGuardCase(t, binary, testCase)
 		requireNoClientError(t, result)
-		if testCase.randomRule != "" && result.RuleCounts[testCase.randomRule] == 0 {
-			continue
-		}
 		if testCase.randomDetail == "" || result.Faults[0].Details[testCase.randomDetail] > 0 {
 			if testCase.dependentRule != "" {
 				require.Positive(t, result.RuleCounts[testCase.dependentRule], testCase.dependentRule)
@@ -86,7 +81,7 @@ func runUntilLiesAreSent(t *testing.T, binary string, testCase guardCase) {
 			return
 		}
 	}
-	t.Fatalf("%s is 0 in %d runs", cmp.Or(testCase.randomRule, testCase.randomDetail), maxRunCount)
+	t.Fatalf("%s is 0 in %d runs", testCase.randomDetail, maxRunCount)
 }
 
 // requireNoClientError covers every request that was sent. The report's error counts also include
@@ -128,7 +123,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 			// A host asks only one member for values, and avoids one that it has outvoted. So only the issuer may get a false value.
 			hostCount: 28, faults: formatModeFault("byzantine", `"backup"`, "forge_reply"),
 			expectedRules: []string{"client.outvoted_read", "client.outvoted_write", "client.invalid_signature"},
-			randomDetail:  "false_values_with_true_digest", randomRule: "client.malformed_reply",
+			randomDetail:  "false_values_with_true_digest", dependentRule: "client.malformed_reply",
 		},
 		"censor": {
 			faults: formatModeFault("byzantine", `"primary"`, "censor"), changesView: true,

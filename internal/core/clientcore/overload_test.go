@@ -57,14 +57,28 @@ func TestOverloadIsRefusedAndEndsWithItsCause(t *testing.T) {
 		answered := slices.DeleteFunc(slices.Clone(requests[2*requestsPerSecond:3*requestsPerSecond]), func(started *request) bool { return !started.isDone || started.err != nil })
 		require.InDelta(t, wire.MaxFrameLength*int(time.Second/slowFrameDelay), len(answered), 400, "the capacity must stay in use")
 		require.Less(t, findMaxLatency(answered), 4*slowFrameDelay)
-		require.Less(t, len(listAdmitted(t, requests)), len(requests))
+		// Half of the requests exceed the capacity, and those of the last 2 s have yet to be refused.
+		require.Less(t, len(listAdmitted(t, requests[:2*requestsPerSecond])), requestsPerSecond+400)
 
 		f.delayReplies(0)
-		later := f.startRepeatedly(requestsPerSecond, floodInterval, startRequest)[requestsPerSecond-100:]
+		later := f.startRepeatedly(requestsPerSecond, floodInterval, startRequest)
 		f.requireSuccess(later...)
-		require.Less(t, findMaxLatency(later), time.Millisecond)
+		require.Less(t, findMaxLatency(later[100:]), time.Millisecond, "the deferred requests may take 20 ms")
 		f.requireSuccess(listAdmitted(t, requests)...)
 	})
+}
+
+// The host treats this as an outage, which only the callers' deadlines bound (L2).
+func TestBacklogStaysInHostWhileEveryFrameExpires(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.callerTimeout = callerTimeout
+	f.delayReplies(3 * time.Second)
+	reads := f.startRepeatedly(600, 10*time.Millisecond, f.startDefaultGet)
+	require.LessOrEqual(t, len(f.listReadFrames()), 6, "expected at most one frame per second")
+	f.delayReplies(0)
+	f.runFor(5 * time.Second)
+	require.False(t, slices.ContainsFunc(reads, func(read *request) bool { return !read.isDone }))
+	f.requireSuccess(append(listAdmitted(t, reads), f.startDefaultGet())...)
 }
 
 func TestStallIsNoOverload(t *testing.T) {

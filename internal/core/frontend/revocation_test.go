@@ -12,12 +12,15 @@ import (
 // revokeWorkload returns a check that the workload has since added no audit record and spent none of its company's rate.
 func (f *fixture) revokeWorkload(key pkitest.Key) (requireNoEffect func()) {
 	f.applyOperation(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: key.Identity.ID}}}})
-	bucket := f.server.rates.getBuckets(key.Identity).prompt.Load()
-	tokenCount, recordCount := bucket.TokensAt(f.now), len(f.auditedReaders)
+	buckets := f.server.rates.getBuckets(key.Identity)
+	countTokens := func() []float64 {
+		return []float64{buckets.prompt.Load().TokensAt(f.now), buckets.total.Load().TokensAt(f.now)}
+	}
+	tokenCounts, recordCount := countTokens(), len(f.auditedReaders)
 	return func() {
 		f.t.Helper()
 		require.Len(f.t, f.auditedReaders, recordCount)
-		require.InDelta(f.t, tokenCount, bucket.TokensAt(f.now), 0.5)
+		require.InDeltaSlice(f.t, tokenCounts, countTokens(), 0.5)
 		f.requireIdle()
 	}
 }

@@ -66,6 +66,36 @@ func TestM7RevokingEveryKeyDoesNotHaltCluster(t *testing.T) {
 	}
 }
 
+// The revokers are the primary and its successor, and their connections stay open. checkCertificate and checkReceipt
+// fail the run if a revoked key counts after its barrier.
+func TestM7PrimariesThatAlsoRevokeEveryInterimKeyAndFallSilentHaltNobody(t *testing.T) {
+	const memberCount = 7
+	s := startCluster(t, memberCount, 0, 1)
+	var allowInstallations []func()
+	for member := 2; member < memberCount; member++ {
+		allowInstallations = append(allowInstallations, blockInstallation(s, member))
+		revokeBothKeys(t, s, member)
+		waitUntil(t, s, func() bool { return len(s.listInterimKeys(s.ledger.getLatestEpoch(), member)) > 0 })
+	}
+	previous := s.ledger.getLatestEpoch()
+	for member := 2; member < memberCount; member++ {
+		s.RevokeInterimKeys(member%2, member)
+	}
+	for member := 2; member < memberCount; member++ {
+		waitUntil(t, s, func() bool {
+			return s.ledger.getLatestEpoch().GetAwaitedKey(member).GetFirstEpoch() > previous.Number
+		})
+	}
+	s.Pause(0)
+	s.Pause(1)
+	for _, allowInstallation := range allowInstallations {
+		allowInstallation()
+	}
+	requireSavedPut(t, s, 0)
+	requireVersion(t, s, 0, 2)
+	require.NoError(t, s.Converge())
+}
+
 func TestM7InterimKeyCompletesQuorumsAndRevokedKeysDoNot(t *testing.T) {
 	const member = 3
 	s := startCluster(t, 4)

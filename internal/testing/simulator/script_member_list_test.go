@@ -206,3 +206,23 @@ func TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain(t *testi
 		})
 	}
 }
+
+// The cluster keeps its quorum, so only the host's view of it prevents the read.
+func TestR7HostThatReachesOnlyFaultCountMembersKeepsItsList(t *testing.T) {
+	s := startCluster(t, 7)
+	s.RemoveMember(6)
+	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+	s.addClient()
+	outdated := s.clients[len(s.clients)-1]
+	outdated.blockedMembers = 0b1111100
+	read := s.startRead(outdated, buildGet(0))
+	require.NoError(t, s.RunFor(3*time.Second))
+	requireSavedPut(t, s, 0)
+	require.Nil(t, read.Result)
+	require.Zero(t, outdated.host.GetMembers().Version)
+
+	outdated.blockedMembers.Remove(2)
+	waitUntil(t, s, func() bool { return outdated.host.GetMembers().Version > 0 })
+	s.Heal()
+	waitUntil(t, s, func() bool { return read.Result != nil })
+}

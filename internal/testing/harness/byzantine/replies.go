@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
@@ -70,7 +71,8 @@ func (n *wrappedNode) Read(reader *membership.Identity, query *wire.Query, seque
 	}
 	if source.LastChange != answer.LastChange || !bytes.Equal(source.Result, answer.Result) {
 		active.countEffects("false_read_answers", 1)
-		if includesResult && bytes.Equal(source.ResultDigest, answer.ResultDigest) && !bytes.Equal(source.Result, answer.Result) {
+		isCounted := includesResult && reader.Role == pki.RoleWorkload // A report lacks the rejections of issuers.
+		if isCounted && bytes.Equal(source.ResultDigest, answer.ResultDigest) && !bytes.Equal(source.Result, answer.Result) {
 			active.countReply("false_values_with_true_digest")
 		}
 	}
