@@ -31,3 +31,9 @@ record's epoch 0, which lists no key. Epoch 1 adds the approvers' keys within ge
 
 The first version seeded the second simulation like the first. Its hosts drew the same session IDs, and nearly every
 seed failed with `CODE_REQUEST_NUMBER_REUSED`.
+
+Seed 2000001590 showed a second defect of the simulator: it started member 0's clients when the ledger executed the
+confirmation, before the receipt, so a correct read could still answer "not admitted".
+
+These seeds later got one random stream per component, so the numbers above no longer replay those runs. Earlier seeds and
+the scripts keep the shared stream, because the regression seeds would otherwise change.

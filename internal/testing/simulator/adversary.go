@@ -90,7 +90,7 @@ type adversary struct {
 
 func newAdversary(s *Simulation) *adversary {
 	a := &adversary{
-		mutator:        newMutator(s.random),
+		mutator:        newMutator(s.lieRandom),
 		simulation:     s,
 		lies:           s.options.Lies,
 		statuses:       make([]*wire.Status, len(s.companies)),

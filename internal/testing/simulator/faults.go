@@ -72,7 +72,7 @@ func (s *Simulation) startFaults() {
 	}
 	if len(s.options.Twins) > 0 {
 		s.scheduleEvery(700*time.Millisecond, func() {
-			if s.isInjectingFaults && s.random.drawBool(0.5) {
+			if s.isInjectingFaults && s.faultRandom.drawBool(0.5) {
 				s.drawSides()
 			}
 		})
@@ -80,7 +80,7 @@ func (s *Simulation) startFaults() {
 }
 
 func (s *Simulation) scheduleFault() {
-	s.scheduleAfter(s.random.drawDuration(0, 2*s.options.FaultInterval), func() {
+	s.scheduleAfter(s.faultRandom.drawDuration(0, 2*s.options.FaultInterval), func() {
 		if s.isInjectingFaults {
 			s.injectFault(nil)
 			s.scheduleFault()
@@ -91,8 +91,10 @@ func (s *Simulation) scheduleFault() {
 // triggerFault may inject a fault within the next few message delays. subject is the machine that
 // the triggering event concerns, or nil.
 func (s *Simulation) triggerFault(subject *machine) {
-	if s.isInjectingFaults && s.random.drawBool(s.options.TriggerProbability) {
-		s.scheduleAfter(s.random.drawDuration(0, 4*(s.options.NetworkLatency+s.options.DiskLatency)), func() { s.injectFault(subject) })
+	if s.isInjectingFaults && s.faultRandom.drawBool(s.options.TriggerProbability) {
+		s.scheduleAfter(s.faultRandom.drawDuration(0, 4*(s.options.NetworkLatency+s.options.DiskLatency)), func() {
+			s.injectFault(subject)
+		})
 	}
 }
 
@@ -100,14 +102,15 @@ func (s *Simulation) injectFault(subject *machine) {
 	if !s.isInjectingFaults || len(s.options.Faults) == 0 {
 		return
 	}
-	target := drawElement(s.random, s.machines...)
-	if subject != nil && s.random.drawBool(0.6) {
+	target := drawElement(s.faultRandom, s.machines...)
+	if subject != nil && s.faultRandom.drawBool(0.6) {
 		target = subject
-	} else if s.random.drawBool(0.3) {
+	} else if s.faultRandom.drawBool(0.3) {
 		target = s.companies[s.GetPrimary()].machine
 	}
-	name := drawElement(s.random, s.options.Faults...)
-	duration := s.random.drawDuration(0, drawElement(s.random, 50*time.Millisecond, 500*time.Millisecond, 1500*time.Millisecond, 5*time.Second))
+	name := drawElement(s.faultRandom, s.options.Faults...)
+	duration := s.faultRandom.drawDuration(0,
+		drawElement(s.faultRandom, 50*time.Millisecond, 500*time.Millisecond, 1500*time.Millisecond, 5*time.Second))
 	s.tracef("FAULT %s target=%s duration=%s", name, target.name, duration)
 	s.statistics.FaultCount++
 	end := faultKinds[slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == name })].inject(s, target)
@@ -149,27 +152,29 @@ func (s *Simulation) endFaults() {
 }
 
 func (s *Simulation) injectLoss(*machine) func() {
-	s.network.faults.LossProbability = drawElement(s.random, 0.02, 0.1, 0.3, 0.6)
+	s.network.faults.LossProbability = drawElement(s.faultRandom, 0.02, 0.1, 0.3, 0.6)
 	return func() { s.network.faults.LossProbability = 0 }
 }
 
 func (s *Simulation) injectDelay(*machine) func() {
-	s.network.faults.DelayProbability = drawElement(s.random, 0.05, 0.3, 1)
-	s.network.faults.MaxDelay = drawElement(s.random, 10*time.Millisecond, 150*time.Millisecond, time.Second)
+	s.network.faults.DelayProbability = drawElement(s.faultRandom, 0.05, 0.3, 1)
+	s.network.faults.MaxDelay = drawElement(s.faultRandom, 10*time.Millisecond, 150*time.Millisecond, time.Second)
 	return func() { s.network.faults.DelayProbability = 0 }
 }
 
 func (s *Simulation) injectDuplication(*machine) func() {
-	s.network.faults.DuplicationProbability = drawElement(s.random, 0.05, 0.5)
-	s.network.faults.MaxDelay = drawElement(s.random, 10*time.Millisecond, time.Second)
+	s.network.faults.DuplicationProbability = drawElement(s.faultRandom, 0.05, 0.5)
+	s.network.faults.MaxDelay = drawElement(s.faultRandom, 10*time.Millisecond, time.Second)
 	return func() { s.network.faults.DuplicationProbability = 0 }
 }
 
 // injectMessageKindLoss stops one phase at some members, which leaves them with different locks.
 func (s *Simulation) injectMessageKindLoss(target *machine) func() {
-	kind := drawElement(s.random, "proposal", "prepare", "prepare", "commit", "commit", "commit", "view_change", "new_view", "status", "log_response", "snapshot_response")
-	isAffected := s.random.drawSubset(len(s.companies))
-	if s.random.drawBool(0.5) {
+	kind := drawElement(s.faultRandom,
+		"proposal", "prepare", "prepare", "commit", "commit", "commit",
+		"view_change", "new_view", "status", "log_response", "snapshot_response")
+	isAffected := s.faultRandom.drawSubset(len(s.companies))
+	if s.faultRandom.drawBool(0.5) {
 		for member := range isAffected {
 			isAffected[member] = member != target.member
 		}
@@ -195,7 +200,7 @@ func (s *Simulation) injectLossPerView(*machine) func() {
 		if receivers[key] == nil {
 			probability := map[string]float64{"proposal": 0.9, "view_change": 1, "prepare": 0.45, "commit": 0.15}[key.kind]
 			for range s.companies {
-				receivers[key] = append(receivers[key], s.random.drawBool(probability))
+				receivers[key] = append(receivers[key], s.faultRandom.drawBool(probability))
 			}
 			s.tracef("view=%d kind=%s reaches %v", key.view, key.kind, receivers[key])
 		}
@@ -245,32 +250,32 @@ func (s *Simulation) blockLinks(isBlocked func(from, to *machine) bool) func() {
 // injectPartition splits the machines in two, along the twins' sides if there are twins.
 func (s *Simulation) injectPartition(*machine) func() {
 	s.drawSides()
-	isOneWay := s.random.drawBool(0.3)
+	isOneWay := s.faultRandom.drawBool(0.3)
 	return s.blockLinks(func(from, to *machine) bool { return from.side != to.side && (from.side || !isOneWay) })
 }
 
 func (s *Simulation) drawSides() {
 	for _, owner := range s.companies {
-		owner.machine.side = s.random.drawBool(0.5)
+		owner.machine.side = s.faultRandom.drawBool(0.5)
 		if twin := owner.machine.twin; twin != nil {
 			twin.side = !owner.machine.side
 		}
 		s.tracef("%s has side=%t", owner.machine.name, owner.machine.side)
 	}
 	for _, sender := range s.clients {
-		sender.side = s.random.drawBool(0.5)
+		sender.side = s.faultRandom.drawBool(0.5)
 	}
 }
 
 func (s *Simulation) injectIsolation(target *machine) func() {
-	direction := drawElement(s.random, "both", "both", "inbound", "outbound")
+	direction := drawElement(s.faultRandom, "both", "both", "inbound", "outbound")
 	return s.blockLinks(func(from, to *machine) bool {
 		return from == target && direction != "inbound" || to == target && direction != "outbound"
 	})
 }
 
 func (s *Simulation) injectBlockedLinks(*machine) func() {
-	return s.blockLinks(func(_, _ *machine) bool { return s.random.drawBool(0.25) })
+	return s.blockLinks(func(_, _ *machine) bool { return s.faultRandom.drawBool(0.25) })
 }
 
 // injectEclipse lets one client and as many correct replicas as the others can spare reach only
@@ -283,7 +288,7 @@ func (s *Simulation) injectEclipse(target *machine) func() {
 			spareCount--
 		}
 	}
-	victim := drawElement(s.random, s.clients...)
+	victim := drawElement(s.faultRandom, s.clients...)
 	s.adversary.replyStrategy = copyLaggingReplica
 	for member, owner := range s.companies {
 		if !isInside[member] && !owner.machine.isByzantine {
@@ -302,13 +307,13 @@ func (s *Simulation) injectEclipse(target *machine) func() {
 
 func (s *Simulation) injectConnectionReset(target *machine) func() {
 	for _, open := range s.listOutboundConnections(target.process, -1) {
-		if s.random.drawBool(0.6) {
+		if s.faultRandom.drawBool(0.6) {
 			s.closeConnection(open)
 		}
 	}
 	if target.process != nil {
 		for _, open := range target.process.sockets {
-			if s.random.drawBool(0.6) {
+			if s.faultRandom.drawBool(0.6) {
 				open.Close()
 			}
 		}
@@ -319,8 +324,8 @@ func (s *Simulation) injectConnectionReset(target *machine) func() {
 // injectClockSkew moves a clock by up to twice the allowed skew.
 func (s *Simulation) injectClockSkew(target *machine) func() {
 	limit := 2 * time.Duration(s.genesis.Message.Parameters.MaxClockSkewNs)
-	targetClock, offset := &target.company.clock, s.random.drawDuration(-limit, limit)
-	if targetClock.slewTo(s.now, offset); offset > targetClock.startOffset && s.random.drawBool(0.5) {
+	targetClock, offset := &target.company.clock, s.faultRandom.drawDuration(-limit, limit)
+	if targetClock.slewTo(s.now, offset); offset > targetClock.startOffset && s.faultRandom.drawBool(0.5) {
 		targetClock.startOffset = offset // A forward step keeps the clock monotonic.
 	}
 	return func() { targetClock.slewTo(s.now, 0) }
@@ -335,13 +340,14 @@ func (s *Simulation) injectPause(target *machine) func() {
 }
 
 func (s *Simulation) injectSlowDisk(target *machine) func() {
-	target.diskLatency = drawElement(s.random, 30*time.Millisecond, 200*time.Millisecond)
+	target.diskLatency = drawElement(s.faultRandom, 30*time.Millisecond, 200*time.Millisecond)
 	return func() { target.diskLatency = s.options.DiskLatency }
 }
 
 // injectHungDisks suspends the syncs, the checkpoints or all disk work of one machine or of many.
 func (s *Simulation) injectHungDisks(target *machine) func() {
-	hang := drawElement(s.random, diskHang{isWALHung: true}, diskHang{isLaneHung: [node.LaneCount]bool{node.CheckpointLane: true}},
+	hang := drawElement(s.faultRandom,
+		diskHang{isWALHung: true}, diskHang{isLaneHung: [node.LaneCount]bool{node.CheckpointLane: true}},
 		diskHang{isWALHung: true, isLaneHung: [node.LaneCount]bool{true, true, true}})
 	targets := s.drawTargets(target)
 	for _, hung := range targets {
@@ -357,7 +363,7 @@ func (s *Simulation) injectHungDisks(target *machine) func() {
 
 // injectClockStep steps the wall clock of one company or of many, and corrects it.
 func (s *Simulation) injectClockStep(target *machine) func() {
-	step := drawElement(s.random, time.Minute, 20*time.Minute, 24*time.Hour, -time.Minute, -time.Hour)
+	step := drawElement(s.faultRandom, time.Minute, 20*time.Minute, 24*time.Hour, -time.Minute, -time.Hour)
 	targets := slices.DeleteFunc(s.drawTargets(target), func(other *machine) bool { return other != other.company.machine })
 	stepClocks := func(step time.Duration) {
 		for _, stepped := range targets {
@@ -371,12 +377,14 @@ func (s *Simulation) injectClockStep(target *machine) func() {
 
 // drawTargets returns target alone, with about half of the other machines, or with all of them.
 func (s *Simulation) drawTargets(target *machine) []*machine {
-	probability := drawElement(s.random, 0, 0.5, 1)
-	return slices.DeleteFunc(slices.Clone(s.machines), func(other *machine) bool { return other != target && !s.random.drawBool(probability) })
+	probability := drawElement(s.faultRandom, 0, 0.5, 1)
+	return slices.DeleteFunc(slices.Clone(s.machines), func(other *machine) bool {
+		return other != target && !s.faultRandom.drawBool(probability)
+	})
 }
 
 func (s *Simulation) injectCrash(target *machine) func() {
-	s.crashMachine(target, s.random.drawBool(0.5))
+	s.crashMachine(target, s.faultRandom.drawBool(0.5))
 	return func() { s.startMachine(target) }
 }
 
@@ -399,16 +407,16 @@ func (s *Simulation) injectShutdown(target *machine) func() {
 func (s *Simulation) injectCrashAtRecord(target *machine) func() {
 	s.AddCrashPoint(&CrashPoint{
 		Member:         target.member,
-		SkipCount:      s.random.IntN(8),
-		IsRecordSynced: s.random.drawBool(0.5),
-		RestartDelay:   s.random.drawDuration(time.Millisecond, 300*time.Millisecond),
+		SkipCount:      s.faultRandom.IntN(8),
+		IsRecordSynced: s.faultRandom.drawBool(0.5),
+		RestartDelay:   s.faultRandom.drawDuration(time.Millisecond, 300*time.Millisecond),
 	})
 	return nil
 }
 
 // injectPowerLoss stops all machines at once, or all but the Byzantine ones.
 func (s *Simulation) injectPowerLoss(*machine) func() {
-	includesByzantine := s.random.drawBool(0.5)
+	includesByzantine := s.faultRandom.drawBool(0.5)
 	for _, target := range s.machines {
 		if includesByzantine || !target.isByzantine {
 			s.crashMachine(target, true)
@@ -416,7 +424,7 @@ func (s *Simulation) injectPowerLoss(*machine) func() {
 	}
 	return func() {
 		for _, target := range s.machines {
-			s.scheduleAfter(s.random.drawDuration(0, 100*time.Millisecond), func() { s.startMachine(target) })
+			s.scheduleAfter(s.faultRandom.drawDuration(0, 100*time.Millisecond), func() { s.startMachine(target) })
 		}
 	}
 }
@@ -427,7 +435,7 @@ func (s *Simulation) injectLostDisk(target *machine) func() {
 		return nil
 	}
 	replacement := &disk{store: mvcc.NewMemoryStore()}
-	if s.random.drawBool(0.3) {
+	if s.faultRandom.drawBool(0.3) {
 		replacement.keys, replacement.isCorrupt = slices.Clone(target.disk.keys), true
 	}
 	s.replaceDisk(target, replacement)
@@ -436,7 +444,7 @@ func (s *Simulation) injectLostDisk(target *machine) func() {
 
 func (s *Simulation) saveOldDisks() {
 	for _, target := range s.machines {
-		if s.isInjectingFaults && s.random.drawBool(0.5) {
+		if s.isInjectingFaults && s.faultRandom.drawBool(0.5) {
 			target.saveOldDisk()
 		}
 	}
@@ -448,7 +456,9 @@ func (s *Simulation) injectWrongDirectories(*machine) func() {
 	if s.options.SpareCount > 0 || slices.ContainsFunc(s.machines, func(other *machine) bool { return other.disk.isMisplaced }) {
 		return nil
 	}
-	members := slices.DeleteFunc(s.random.Perm(len(s.companies)), func(member int) bool { return s.companies[member].machine.isByzantine })
+	members := slices.DeleteFunc(s.faultRandom.Perm(len(s.companies)), func(member int) bool {
+		return s.companies[member].machine.isByzantine
+	})
 	return s.StartOnEmptyDirectories(members[:s.getSpareVoterCount()+1]...)
 }
 
@@ -457,8 +467,8 @@ func (s *Simulation) injectRollback(target *machine) func() {
 	if len(target.oldDisks) == 0 || !s.canBecomeFaulty(target.company) {
 		return nil
 	}
-	if s.random.drawBool(0.6) {
-		s.replaceDisk(target, drawElement(s.random, target.oldDisks...).copySynced())
+	if s.faultRandom.drawBool(0.6) {
+		s.replaceDisk(target, drawElement(s.faultRandom, target.oldDisks...).copySynced())
 		return func() { s.startMachine(target) }
 	}
 	recent := target.disk.copySynced()
@@ -483,10 +493,10 @@ func (s *Simulation) injectSilentIssuer(target *machine) func() {
 		return nil
 	}
 	repair := s.SilenceIssuer(target.member)
-	if len(target.oldDisks) > 0 && s.random.drawBool(0.5) {
-		s.replaceDisk(target, drawElement(s.random, target.oldDisks...).copySynced())
+	if len(target.oldDisks) > 0 && s.faultRandom.drawBool(0.5) {
+		s.replaceDisk(target, drawElement(s.faultRandom, target.oldDisks...).copySynced())
 	}
-	s.crashMachine(target, s.random.drawBool(0.5))
+	s.crashMachine(target, s.faultRandom.drawBool(0.5))
 	s.startMachine(target)
 	return repair
 }

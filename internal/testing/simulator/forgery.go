@@ -29,7 +29,7 @@ func (a *adversary) findSigner(epochNumber uint64, member int) signature.Signer 
 		epoch := s.ledger.epochs[number]
 		interimKeys := s.listInterimKeys(epoch, member)
 		if len(interimKeys) > 0 && (a.isLiar(member) || s.isInterimKeyRetired(epoch, member)) {
-			return drawElement(s.random, interimKeys...)
+			return drawElement(s.lieRandom, interimKeys...)
 		}
 		if key := epoch.GetActiveKey(member); key != nil && (a.isLiar(member) || s.isRetired(member, key)) {
 			return s.signers[string(key)].Signer

@@ -32,9 +32,9 @@ func drawGatewayOptions(seed uint64) GatewayOptions {
 }
 
 func (s *Simulation) scheduleGatewayFault() {
-	s.scheduleAfter(s.random.drawDuration(0, 2*s.options.Gateways.FaultInterval), func() {
+	s.scheduleAfter(s.faultRandom.drawDuration(0, 2*s.options.Gateways.FaultInterval), func() {
 		if s.isInjectingFaults {
-			s.injectGatewayFault(drawElement(s.random, append(s.listGateways(), s.gateways...)...))
+			s.injectGatewayFault(drawElement(s.faultRandom, append(s.listGateways(), s.gateways...)...))
 			s.scheduleGatewayFault()
 		}
 	})
@@ -43,8 +43,9 @@ func (s *Simulation) scheduleGatewayFault() {
 // injectGatewayFault leaves the crashes and pauses of an embedded gateway to the faults of its replica.
 func (s *Simulation) injectGatewayFault(target *gatewayMachine) {
 	isSeparate := target.replica.gateway != target
-	if s.options.Gateways.HasLies && (isSeparate || target.replica.isByzantine) && s.random.drawBool(0.6) {
-		lie, victims := drawElement(s.random, gatewayLies...), drawElement(s.random, ^quorum.MemberSet(0), quorum.MemberSet(s.random.Uint64()))
+	if s.options.Gateways.HasLies && (isSeparate || target.replica.isByzantine) && s.faultRandom.drawBool(0.6) {
+		lie := drawElement(s.faultRandom, gatewayLies...)
+		victims := drawElement(s.faultRandom, ^quorum.MemberSet(0), quorum.MemberSet(s.faultRandom.Uint64()))
 		s.tracef("FAULT %s target=%s victims=%b", lie.name, target.name, victims&(1<<len(s.companies)-1))
 		target.tamper = restrictToMembers(victims, lie.build(s))
 		return
@@ -56,8 +57,8 @@ func (s *Simulation) injectGatewayFault(target *gatewayMachine) {
 		s.killGateway(target)
 		s.startGateway(target, nil)
 	}
-	name, end := drawElement[FaultKind](s.random, "pause", "power_loss", "crash"), restart
-	duration := s.random.drawDuration(0, drawElement(s.random, 500*time.Millisecond, 5*time.Second))
+	name, end := drawElement[FaultKind](s.faultRandom, "pause", "power_loss", "crash"), restart
+	duration := s.faultRandom.drawDuration(0, drawElement(s.faultRandom, 500*time.Millisecond, 5*time.Second))
 	s.tracef("FAULT %s target=%s duration=%s", name, target.name, duration)
 	s.statistics.FaultCount++
 	switch resume := target.running.pause(); name {

@@ -54,7 +54,7 @@ var gatewayLies = []gatewayLie{
 		return func(_ *hostConnection, _ channel.Packet, to direction) bool { return to == toReplica }
 	}},
 	{"drop_some", func(s *Simulation) tamperFunc {
-		return func(*hostConnection, channel.Packet, direction) bool { return s.random.drawBool(0.5) }
+		return func(*hostConnection, channel.Packet, direction) bool { return s.lieRandom.drawBool(0.5) }
 	}},
 	{"pass_probes", func(*Simulation) tamperFunc {
 		return func(_ *hostConnection, packet channel.Packet, _ direction) bool { return !isStreamRecord(packet) }
@@ -75,7 +75,7 @@ func dropPackets(*hostConnection, channel.Packet, direction) bool { return false
 
 func buildDelay(minDelay, maxDelay time.Duration) tamperFunc {
 	return func(c *hostConnection, packet channel.Packet, to direction) bool {
-		c.injectPacket(c.simulation.random.drawDuration(minDelay, maxDelay), packet, to)
+		c.injectPacket(c.simulation.lieRandom.drawDuration(minDelay, maxDelay), packet, to)
 		return false
 	}
 }
@@ -92,12 +92,12 @@ func buildReplay(s *Simulation) tamperFunc {
 		if packet.Kind == channel.ReachablePacket {
 			return true
 		}
-		history = rememberElement(s.random, history, observedPacket{packet, c, to})
-		earlier := drawElement(s.random, history...)
-		if s.random.drawBool(0.3) {
-			earlier.Address, earlier.connection, earlier.to = packet.Address, c, drawElement(s.random, toReplica, toHost)
+		history = rememberElement(s.lieRandom, history, observedPacket{packet, c, to})
+		earlier := drawElement(s.lieRandom, history...)
+		if s.lieRandom.drawBool(0.3) {
+			earlier.Address, earlier.connection, earlier.to = packet.Address, c, drawElement(s.lieRandom, toReplica, toHost)
 		}
-		earlier.connection.injectPacket(s.random.drawDuration(0, 100*time.Millisecond), earlier.Packet, earlier.to)
+		earlier.connection.injectPacket(s.lieRandom.drawDuration(0, 100*time.Millisecond), earlier.Packet, earlier.to)
 		return true
 	}
 }
@@ -107,7 +107,7 @@ func buildForgery(s *Simulation) tamperFunc {
 		if len(packet.Body) == 0 {
 			return true
 		}
-		packet.Body[s.random.IntN(len(packet.Body))] ^= 1 << s.random.IntN(8)
+		packet.Body[s.lieRandom.IntN(len(packet.Body))] ^= 1 << s.lieRandom.IntN(8)
 		c.injectPacket(0, packet, to)
 		return false
 	}

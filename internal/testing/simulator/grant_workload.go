@@ -26,6 +26,8 @@ type grantWorkload struct {
 	sharers   []*client
 	writes    []*Write
 	isStopped bool
+	// confirmedCount counts the companies that know that they have confirmed the restore.
+	confirmedCount int
 
 	// states holds the model after each block, and current the model within the block that is being checked.
 	states  []sharedState
@@ -42,7 +44,7 @@ func getClientID(sender *client) string { return sender.keys[0].Identity.ID }
 
 // repeatStep calls step again after a pause, each time that it calls its argument.
 func (w *grantWorkload) repeatStep(maxPause time.Duration, step func(onDone func())) {
-	w.scheduleAfter(w.random.drawDuration(0, maxPause), func() {
+	w.scheduleAfter(w.workloadRandom.drawDuration(0, maxPause), func() {
 		if !w.isStopped {
 			step(func() { w.repeatStep(maxPause, step) })
 		}
@@ -67,15 +69,15 @@ func (w *grantWorkload) readQuery(sender *client, query *wire.Query, onDone func
 }
 
 func (w *grantWorkload) changeGrant(onDone func()) {
-	scope, id := drawElement(w.random, sharedScopes...), getClientID(drawElement(w.random, w.grantees...))
+	scope, id := drawElement(w.workloadRandom, sharedScopes...), getClientID(drawElement(w.workloadRandom, w.grantees...))
 	grant := &wire.Grant{Principal: id, CanRead: true, CanWrite: true}
-	switch w.random.IntN(4) {
+	switch w.workloadRandom.IntN(4) {
 	case 0, 1:
 		removal := &wire.RemoveGrant{Namespace: scope, Principal: id}
 		w.commitOperations(w.owner, onDone, &wire.Operation{Kind: &wire.Operation_RemoveGrant{RemoveGrant: removal}})
 		return
 	case 2:
-		grant.ExpiresAtNs = w.GetTime().Add(w.random.drawDuration(0, time.Second)).UnixNano()
+		grant.ExpiresAtNs = w.GetTime().Add(w.workloadRandom.drawDuration(0, time.Second)).UnixNano()
 	}
 	w.commitOperations(w.owner, onDone,
 		&wire.Operation{Kind: &wire.Operation_CreateScope{CreateScope: &wire.CreateScope{Scope: scope}}},
@@ -84,7 +86,7 @@ func (w *grantWorkload) changeGrant(onDone func()) {
 
 // putValue follows S4 and S6, with placeholders for wraps and ciphertext.
 func (w *grantWorkload) putValue(writer *client, onDone func()) {
-	check := &wire.DataKeyStatusQuery{Key: drawElement(w.random, sharedKeys...), IncludesRecipients: true}
+	check := &wire.DataKeyStatusQuery{Key: drawElement(w.workloadRandom, sharedKeys...), IncludesRecipients: true}
 	w.readQuery(writer, &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: check}}, func(read *Read) {
 		result, status := read.Result, read.Result.DataKeyStatus
 		if result.Code != wire.Code_CODE_OK {
@@ -147,7 +149,7 @@ func (w *grantWorkload) startSteps() {
 	for _, sender := range w.sharers {
 		w.repeatStep(200*time.Millisecond, func(onDone func()) { w.putValue(sender, onDone) })
 		w.repeatStep(100*time.Millisecond, func(onDone func()) {
-			w.readQuery(sender, wire.NewGetQuery(drawElement(w.random, sharedKeys...), 0), func(*Read) { onDone() })
+			w.readQuery(sender, wire.NewGetQuery(drawElement(w.workloadRandom, sharedKeys...), 0), func(*Read) { onDone() })
 		})
 	}
 }

@@ -98,32 +98,34 @@ func (h *byzantineHost) sendMessage(member int, message *wire.ClientMessage) {
 
 func (h *byzantineHost) sendLie() {
 	s, a := h.simulation, h.simulation.adversary
-	member, message := s.random.IntN(len(s.companies)), h.buildReadFrame(s.random.IntN(KeyCount), s.random.Perm(byzantineSessionCount+1)...)
-	if s.random.drawBool(0.4) {
-		sessions := []int{ownSession, s.random.IntN(byzantineSessionCount), s.random.IntN(byzantineSessionCount)}
+	member := s.lieRandom.IntN(len(s.companies))
+	message := h.buildReadFrame(s.lieRandom.IntN(KeyCount), s.lieRandom.Perm(byzantineSessionCount+1)...)
+	if s.lieRandom.drawBool(0.4) {
+		sessions := []int{ownSession, s.lieRandom.IntN(byzantineSessionCount), s.lieRandom.IntN(byzantineSessionCount)}
 		message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: h.signWriteFrame(sessions...).Encoded}}
 	}
-	h.earlierFrames = rememberElement(s.random, h.earlierFrames, message)
-	switch s.random.IntN(9) {
+	h.earlierFrames = rememberElement(s.lieRandom, h.earlierFrames, message)
+	switch s.lieRandom.IntN(9) {
 	case 8: // Some members get it from the host, and a lying primary may propose it (W6).
-		request := h.buildUnsignedWrite(s.random.IntN(byzantineSessionCount))
-		a.earlierRequests = rememberElement(s.random, a.earlierRequests, request)
+		request := h.buildUnsignedWrite(s.lieRandom.IntN(byzantineSessionCount))
+		a.earlierRequests = rememberElement(s.lieRandom, a.earlierRequests, request)
 		message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: request.Encoded}}
-		for _, receiver := range s.random.Perm(len(s.companies))[s.random.IntN(2):] {
+		for _, receiver := range s.lieRandom.Perm(len(s.companies))[s.lieRandom.IntN(2):] {
 			h.sendMessage(receiver, message)
 		}
 	case 0, 1, 2:
 		message = varyMessage(a, message)
 	case 3:
-		message = drawElement(s.random, h.earlierFrames...)
+		message = drawElement(s.lieRandom, h.earlierFrames...)
 	case 4:
 		if len(a.earlierRequests) > 0 { // A correct host's request, changed or not.
-			message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: drawElement(s.random, a.earlierRequests...).Encoded}}
-			message = drawElement(s.random, message, varyMessage(a, message))
+			earlier := drawElement(s.lieRandom, a.earlierRequests...)
+			message = &wire.ClientMessage{Body: &wire.ClientMessage_Write{Write: earlier.Encoded}}
+			message = drawElement(s.lieRandom, message, varyMessage(a, message))
 		}
 	case 5:
 		for range floodLength {
-			h.sendMessage(member, drawElement(s.random, message, h.buildReadFrame(0, ownSession)))
+			h.sendMessage(member, drawElement(s.lieRandom, message, h.buildReadFrame(0, ownSession)))
 		}
 	}
 	h.sendMessage(member, message)
@@ -141,7 +143,7 @@ func (h *byzantineHost) buildReadFrame(key int, sessions ...int) *wire.ClientMes
 
 // buildFramedWrite returns a put that names the session's certificate, with whatever delegation the host can sign.
 func (h *byzantineHost) buildFramedWrite(session int) *wire.RequestBody {
-	s, key, id := h.simulation, h.keys[session], h.simulation.random.drawSecret()
+	s, key, id := h.simulation, h.keys[session], h.simulation.lieRandom.drawSecret()
 	body := &wire.RequestBody{
 		SessionId: id[:operation.SessionIDSize], DeadlineNs: s.GetTime().Add(time.Minute).UnixNano(), SignerChain: key.Chain,
 		Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{s.buildPut(0, nil)}}),

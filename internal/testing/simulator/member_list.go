@@ -81,14 +81,15 @@ func (s *Simulation) injectMemberListChange() {
 	if !s.isInjectingFaults || s.IsChangingMembers() || slices.ContainsFunc(s.companies, func(owner *company) bool { return owner.isSuspensionPending }) {
 		return
 	}
-	members, target := s.ledger.getLatestEpoch().MemberList, 1+s.random.IntN(len(s.companies)-1)
+	members, target := s.ledger.getLatestEpoch().MemberList, 1+s.faultRandom.IntN(len(s.companies)-1)
 	change := s.buildRemoval(target)
 	if !members.IsVoter(target) {
 		// A new company gets the next index, and a Byzantine candidate need never become a voter.
 		if target = min(target, members.GetMemberCount()); s.companies[target].machine.isByzantine {
 			return
 		}
-		change = s.buildAddition(target, drawElement(s.random, -1, -1, drawElement(s.random, members.GetVoters()[1:]...)))
+		change = s.buildAddition(target,
+			drawElement(s.faultRandom, -1, -1, drawElement(s.faultRandom, members.GetVoters()[1:]...)))
 	}
 	lists := s.predictLists(change)
 	if lists != nil && !slices.ContainsFunc(lists, func(list *membership.MemberList) bool { return !s.isWithinFaultBound(list, nil) }) {
@@ -128,7 +129,7 @@ func (p *process) followMembers() {
 			continue
 		}
 		// A returning company may keep its replica running, or start it again with its old disk or none.
-		if owner.isApproved && !owner.keepsDiskOnReturn && s.random.drawBool(0.3) && s.canBecomeFaulty(owner) {
+		if owner.isApproved && !owner.keepsDiskOnReturn && s.faultRandom.drawBool(0.3) && s.canBecomeFaulty(owner) {
 			s.replaceDisk(owner.machine, &disk{store: mvcc.NewMemoryStore()})
 		}
 		// docs/operations/governance.md prescribes a restart on every return. Omitting it where R7 suffices tests R7.

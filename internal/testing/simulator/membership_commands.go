@@ -32,7 +32,7 @@ func (s *Simulation) RevokeInterimKeys(company, member int) *Write {
 
 // injectRotation rotates the keys of one member or of all.
 func (s *Simulation) injectRotation(target *machine) func() {
-	isForAll := s.random.drawBool(0.4)
+	isForAll := s.faultRandom.drawBool(0.4)
 	for member := range s.companies {
 		if isForAll || member == target.member {
 			s.RequestRotation(member)
@@ -45,11 +45,12 @@ func (s *Simulation) injectRotation(target *machine) func() {
 func (s *Simulation) injectRevocation(target *machine) func() {
 	keys := s.ledger.getLatestEpoch().GetMemberKeys(target.member)
 	if keys.AwaitedKey != nil {
-		s.RevokeInterimKeys(s.random.IntN(len(s.companies)), target.member)
+		s.RevokeInterimKeys(s.faultRandom.IntN(len(s.companies)), target.member)
 		return nil
 	}
-	for _, key := range drawElement(s.random, [][]byte{keys.ActiveKey}, [][]byte{keys.StandbyKey}, [][]byte{keys.ActiveKey, keys.StandbyKey}) {
-		s.RevokeKey(s.random.IntN(len(s.companies)), target.member, key)
+	for _, key := range drawElement(s.faultRandom,
+		[][]byte{keys.ActiveKey}, [][]byte{keys.StandbyKey}, [][]byte{keys.ActiveKey, keys.StandbyKey}) {
+		s.RevokeKey(s.faultRandom.IntN(len(s.companies)), target.member, key)
 	}
 	return nil
 }
@@ -80,7 +81,7 @@ func (s *Simulation) injectSuspension(target *machine) func() {
 		return nil
 	}
 	owner.isSuspensionPending = true
-	writes := s.sendSuspend(owner.Index, s.random.drawBool(0.5), false)
+	writes := s.sendSuspend(owner.Index, s.faultRandom.drawBool(0.5), false)
 	return func() { s.liftSuspension(owner, writes) }
 }
 

@@ -94,7 +94,7 @@ func (s *Simulation) maintainConnection(senderMachine *machine, receiver *proces
 
 // scheduleBinding delivers the sender's binding, on a new connection if it has none.
 func (s *Simulation) scheduleBinding(sender, receiver *process) {
-	receiver.scheduleAfter(s.random.drawLatency(s.options.NetworkLatency), func() {
+	receiver.scheduleAfter(s.networkRandom.drawLatency(s.options.NetworkLatency), func() {
 		member, binding := sender.member, sender.binding
 		current := receiver.inbound[member]
 		isNew := current == nil || current.sender != sender
@@ -136,7 +136,7 @@ func (s *Simulation) closeConnection(closed *connection) {
 func (s *Simulation) closeOutboundConnections(sender *process) {
 	for _, open := range s.listOutboundConnections(sender, -1) {
 		if s.isReachable(sender.machine, open.receiver.machine) {
-			delay := max(open.lastArrivalTime-s.now, s.random.drawLatency(s.options.NetworkLatency))
+			delay := max(open.lastArrivalTime-s.now, s.networkRandom.drawLatency(s.options.NetworkLatency))
 			open.receiver.scheduleAfter(delay, func() { s.closeConnection(open) })
 		}
 	}
@@ -186,16 +186,16 @@ func (s *Simulation) transmitMessage(sender *process, to int, encoded []byte) (i
 // transmit schedules zero, one or two deliveries on a connection.
 func (s *Simulation) transmit(open *connection, deliver func()) (isInTransit bool) {
 	faults := s.network.faults
-	if s.random.drawBool(faults.LossProbability) {
+	if s.networkRandom.drawBool(faults.LossProbability) {
 		return false
 	}
 	open.lastArrivalTime = max(open.lastArrivalTime, s.now+s.drawLinkLatency(open.sender, open.receiver))
 	delay := open.lastArrivalTime - s.now
-	if s.random.drawBool(faults.DuplicationProbability) {
-		s.scheduleAfter(delay+s.random.drawDuration(0, faults.MaxDelay), deliver)
+	if s.networkRandom.drawBool(faults.DuplicationProbability) {
+		s.scheduleAfter(delay+s.networkRandom.drawDuration(0, faults.MaxDelay), deliver)
 	}
-	if s.random.drawBool(faults.DelayProbability) {
-		delay += s.random.drawDuration(0, faults.MaxDelay)
+	if s.networkRandom.drawBool(faults.DelayProbability) {
+		delay += s.networkRandom.drawDuration(0, faults.MaxDelay)
 	}
 	s.scheduleAfter(delay, deliver)
 	return true

@@ -15,6 +15,8 @@ type Options struct {
 	MemberCount int
 	// SpareCount is the number of companies that can join later, with the indexes from MemberCount.
 	SpareCount int
+	// HasSeparateStreams gives each component its own random stream. Regression seeds and scripts rely on a shared one.
+	HasSeparateStreams bool
 	// Trace, if not nil, receives one line per event.
 	Trace io.Writer
 
@@ -158,6 +160,7 @@ func DrawOptions(seed uint64) Options {
 	if seed >= FirstSiteSeed {
 		options.drawSites(r)
 	}
+	options.HasSeparateStreams = seed >= FirstRestoreSeed
 	if seed >= FirstRestoreSeed && r.drawBool(0.3) {
 		options.enableRestore()
 	}

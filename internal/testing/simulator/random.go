@@ -10,7 +10,31 @@ const (
 	optionsStream = iota + 1
 	simulationStream
 	gatewayOptionsStream
+	networkStream
+	faultStream
+	lieStream
+	workloadStream
 )
+
+// randomStreams has one stream per component, so that an added message or sync does not shift the draws of the others.
+type randomStreams struct {
+	// random serves the processes, disks and hosts.
+	random, networkRandom, faultRandom, lieRandom, workloadRandom random
+}
+
+func newRandomStreams(options Options) randomStreams {
+	shared := newRandom(options.Seed, simulationStream)
+	openStream := func(stream uint64) random {
+		if options.HasSeparateStreams {
+			return newRandom(options.Seed, stream)
+		}
+		return shared
+	}
+	return randomStreams{
+		random: shared, networkRandom: openStream(networkStream), faultRandom: openStream(faultStream),
+		lieRandom: openStream(lieStream), workloadRandom: openStream(workloadStream),
+	}
+}
 
 // random is the only source of randomness in a simulation.
 type random struct {

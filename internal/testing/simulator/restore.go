@@ -32,7 +32,7 @@ func runSeedWithRestore(options Options) Outcome {
 	if lost.RunFor(options.FaultDuration) != nil {
 		return lost.GetOutcome()
 	}
-	s := lost.restoreCluster(firstSequence + lost.random.Uint64N(lost.GetCommittedSequence()-firstSequence+1))
+	s := lost.restoreCluster(firstSequence + lost.faultRandom.Uint64N(lost.GetCommittedSequence()-firstSequence+1))
 	if s == nil {
 		return lost.GetOutcome()
 	}
@@ -48,8 +48,8 @@ func runSeedWithRestore(options Options) Outcome {
 }
 
 func (w *grantWorkload) scheduleRevocation() {
-	grantee := drawElement(w.random, w.grantees...)
-	w.scheduleAfter(w.random.drawDuration(0, w.options.FaultDuration), func() { w.revokeGrantee(grantee) })
+	grantee := drawElement(w.faultRandom, w.grantees...)
+	w.scheduleAfter(w.faultRandom.drawDuration(0, w.options.FaultDuration), func() { w.revokeGrantee(grantee) })
 }
 
 // restoreCluster returns the cluster that continues from the state at sourceSequence, with its workloads started, or
@@ -57,7 +57,7 @@ func (w *grantWorkload) scheduleRevocation() {
 func (s *Simulation) restoreCluster(sourceSequence uint64) *Simulation {
 	s.tracef("FAULT restore source_sequence=%d lost_sequence=%d", sourceSequence, s.GetCommittedSequence())
 	s.statistics.RestoreCount++
-	planTime := s.GetTime().Add(drawElement(s.random, 100*time.Millisecond, 10*time.Second))
+	planTime := s.GetTime().Add(drawElement(s.faultRandom, 100*time.Millisecond, 10*time.Second))
 	genesis, store, err := s.buildRestoredState(sourceSequence, planTime)
 	if err != nil {
 		s.failf(RuleReplicaFailure, "restore the state at sequence=%d: %v", sourceSequence, err)
@@ -67,7 +67,7 @@ func (s *Simulation) restoreCluster(sourceSequence uint64) *Simulation {
 	for _, owner := range s.companies {
 		cluster.Companies = append(cluster.Companies, owner.Company)
 	}
-	restored := newSimulation(s.options, s.random, cluster, store.Clone())
+	restored := newSimulation(s.options, s.randomStreams, cluster, store.Clone())
 	restored.traceHash, restored.valueCount = s.traceHash, s.valueCount
 	restored.startedEpoch = restored.ledger.getLatestEpoch().Number
 	for _, target := range restored.machines {
@@ -138,7 +138,7 @@ func (s sharedState) applyWithdrawal(write *Write) (isChanged bool) {
 
 // scheduleConfirmation does what `heptad restore confirm` does, at a random time during the faults.
 func (s *Simulation) scheduleConfirmation(owner *company, journaled []*wire.TrustChange) {
-	s.scheduleAfter(s.random.drawDuration(0, s.options.FaultDuration/2), func() {
+	s.scheduleAfter(s.faultRandom.drawDuration(0, s.options.FaultDuration/2), func() {
 		operator := s.newClient("confirmer-"+owner.Name, owner.IssueRootOperator("restore", s.GetTime()))
 		s.sendStatements(owner, operator, restore.SplitConfirmation(append(journaled, owner.AttestAuthority())))
 	})
@@ -153,7 +153,6 @@ func (s *Simulation) sendStatements(owner *company, operator *client, statements
 			s.failf(RuleLiveness, "%s has code=%s, expected CODE_OK", write.name, result.Code)
 		} else if statements[0].IsConfirmation {
 			delete(s.grants.current.unconfirmedMembers, owner.Index)
-			s.handleConfirmation(owner)
 		}
 	}
 	write.onDone = func() {
@@ -161,13 +160,15 @@ func (s *Simulation) sendStatements(owner *company, operator *client, statements
 			s.failf(RuleLiveness, "%s ended with an error: %v", write.name, write.core.Err)
 		} else if len(statements) > 1 {
 			s.sendStatements(owner, operator, statements[1:])
+		} else {
+			s.handleConfirmation(owner)
 		}
 	}
 }
 
-// handleConfirmation starts the clients of member 0, which must replace their stale data key.
+// handleConfirmation follows the receipt. It starts the clients of member 0, which must replace their stale data key.
 func (s *Simulation) handleConfirmation(owner *company) {
-	if owner.Index != 0 {
+	if s.grants.confirmedCount++; owner.Index != 0 {
 		return
 	}
 	check := &wire.DataKeyStatusQuery{Key: keyNames[0], IncludesRecipients: true}
@@ -181,7 +182,7 @@ func (s *Simulation) waitForConfirmations() error {
 	s.endFaults()
 	limit := s.now + time.Duration(len(sharedScopes)+2)*s.getConvergenceTimeout()
 	s.requireGoal(limit, "every company's confirmation", func() bool {
-		return len(s.grants.current.unconfirmedMembers) == 0
+		return s.grants.confirmedCount == len(s.companies)
 	})
 	return s.GetError()
 }

@@ -34,9 +34,9 @@ func (s *Simulation) buildRestoredState(
 	}
 	var approvals [][]byte
 	spareCount := plan.Members.GetFaultCount() - s.countByzantineVoters(0)
-	for _, member := range s.random.Perm(len(s.companies)) {
+	for _, member := range s.faultRandom.Perm(len(s.companies)) {
 		owner := s.companies[member]
-		if isAbsent := s.random.drawBool(0.3); isAbsent && owner.machine.isByzantine {
+		if isAbsent := s.faultRandom.drawBool(0.3); isAbsent && owner.machine.isByzantine {
 			continue
 		} else if isAbsent && spareCount > 0 {
 			spareCount--
@@ -85,12 +85,12 @@ func (s *Simulation) drawStatement(
 	var changes []*wire.TrustChange
 	if sequence := approver.machine.disk.exposedSequence; approver.machine.isByzantine {
 		changes = s.forgeClearances(approver.Index, plan.Sequence)
-	} else if sequence > 0 && s.random.drawBool(0.3) {
+	} else if sequence > 0 && s.faultRandom.drawBool(0.3) {
 		if changes, err = s.listAttestedChanges(source, sequence, plan.Members); err != nil {
 			return nil, err
 		}
 	}
-	statement = &wire.TrustStatement{IsConfirmation: s.random.drawBool(0.7), TimeS: time.Unix(0, plan.TimeNs).Unix()}
+	statement = &wire.TrustStatement{IsConfirmation: s.faultRandom.drawBool(0.7), TimeS: time.Unix(0, plan.TimeNs).Unix()}
 	if statement.IsConfirmation {
 		changes = append(changes, s.listJournaledChanges(approver.Index, plan.Sequence)...)
 	}

@@ -39,8 +39,8 @@ type Simulation struct {
 	busyConnections []*connection
 
 	scheduler
+	randomStreams
 	options  Options
-	random   random
 	genesis  *membership.Genesis
 	verifier *signature.Verifier
 
@@ -100,22 +100,25 @@ func New(options Options) *Simulation {
 	parameters.CheckpointIntervalBlocks = options.CheckpointIntervalBlocks
 	parameters.MaxClockSkewNs = min(parameters.MaxClockSkewNs, int64(options.MaxClockSkew))
 	cluster := pkitest.NewCluster(pkitest.Options{Seed: options.Seed, MemberCount: options.MemberCount, SpareCount: options.SpareCount, Parameters: parameters})
-	return newSimulation(options, newRandom(options.Seed, simulationStream), cluster, mvcc.NewMemoryStore())
+	return newSimulation(options, newRandomStreams(options), cluster, mvcc.NewMemoryStore())
 }
 
 // newSimulation starts at cluster.Time. ledgerStore is empty, or holds the first checkpoint of a restored cluster.
-func newSimulation(options Options, r random, cluster *pkitest.Cluster, ledgerStore mvcc.Store) *Simulation {
+func newSimulation(options Options, r randomStreams, cluster *pkitest.Cluster, ledgerStore mvcc.Store) *Simulation {
 	s := &Simulation{
-		scheduler:    scheduler{now: cluster.Time.Sub(pkitest.DefaultTime)},
-		options:      options,
-		random:       r,
-		genesis:      cluster.Genesis,
-		plannedLists: []*membership.MemberList{cluster.Genesis.Epoch.MemberList},
-		verifier:     signature.NewVerifier(verifierCapacity),
-		network:      network{blockedLinks: map[link]bool{}},
-		signers:      map[string]membership.Credential{},
-		interimKeys:  map[interimKeyOwner][]membership.InterimSigner{},
-		model:        model{states: []modelState{{}}, writes: map[wire.Digest]*Write{}, forbiddenWrites: map[wire.Digest]forbiddenWrite{}},
+		scheduler:     scheduler{now: cluster.Time.Sub(pkitest.DefaultTime)},
+		options:       options,
+		randomStreams: r,
+		genesis:       cluster.Genesis,
+		plannedLists:  []*membership.MemberList{cluster.Genesis.Epoch.MemberList},
+		verifier:      signature.NewVerifier(verifierCapacity),
+		network:       network{blockedLinks: map[link]bool{}},
+		signers:       map[string]membership.Credential{},
+		interimKeys:   map[interimKeyOwner][]membership.InterimSigner{},
+		model: model{
+			states: []modelState{{}}, writes: map[wire.Digest]*Write{},
+			forbiddenWrites: map[wire.Digest]forbiddenWrite{}, highestVersions: map[string]uint64{},
+		},
 		commitCounts: map[string]int{},
 		enteredViews: map[uint64]bool{},
 		traceHash:    sha256.New(),
@@ -124,7 +127,6 @@ func newSimulation(options Options, r random, cluster *pkitest.Cluster, ledgerSt
 		accessVersion:    1,
 		dataKeyVersion:   1,
 	}
-	s.model.highestVersions = map[string]uint64{}
 	s.tracef("options %v", options)
 	var err error
 	if s.ledger, err = newLedger(s.genesis, ledgerStore, s.verifier); err != nil {

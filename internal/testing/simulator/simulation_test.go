@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -101,4 +102,19 @@ func TestFaultCountTwinsCannotFork(t *testing.T) {
 		require.Positive(t, s.GetCommittedSequence())
 		require.NoError(t, s.Converge())
 	}
+}
+
+func TestSeparateStreamsKeepTheFaultsWhenTheTrafficChanges(t *testing.T) {
+	listFaults := func(clientCount int) []string {
+		var trace strings.Builder
+		options := DefaultOptions(4)
+		options.HasSeparateStreams, options.ClientCount, options.Trace = true, clientCount, &trace
+		options.Faults = []FaultKind{"loss", "delay", "pause", "slow_disk"}
+		options.FaultDuration, options.FaultInterval = time.Second, 100*time.Millisecond
+		require.Nil(t, RunSeed(options).Failure)
+		return regexp.MustCompile(`[\d.]+ FAULT \w+`).FindAllString(trace.String(), -1)
+	}
+	faults := listFaults(1)
+	require.Greater(t, len(faults), 5)
+	require.Equal(t, faults, listFaults(2))
 }

@@ -78,13 +78,13 @@ type linkFaults struct {
 func (s *Simulation) drawLinkLatency(sender, receiver *process) time.Duration {
 	sites := s.options.Sites
 	senderSite, receiverSite := sites.getSite(sender), sites.getSite(receiver)
-	latency := s.random.drawLatency(s.options.NetworkLatency)
+	latency := s.networkRandom.drawLatency(s.options.NetworkLatency)
 	if senderSite == receiverSite {
 		return latency
 	}
 	roundTrip := sites.RoundTrips[senderSite][receiverSite]
 	for _, end := range []*process{sender, receiver} {
-		for end != nil && end.retransmissionProbability > 0 && s.random.drawBool(end.retransmissionProbability) {
+		for end != nil && end.retransmissionProbability > 0 && s.networkRandom.drawBool(end.retransmissionProbability) {
 			latency += roundTrip * 5 / 4 // TCP's loss detection waits a quarter of a round trip for reordering.
 		}
 	}

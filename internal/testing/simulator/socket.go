@@ -86,11 +86,11 @@ func (k *socket) Flush() {
 	}
 	s, faults, messages := k.simulation, k.simulation.network.faults, k.unflushed
 	delay := s.drawLinkLatency(k.owner, k.peer.owner)
-	if s.random.drawBool(faults.LossProbability) {
-		delay += s.random.drawDuration(0, 10*retransmissionInterval)
+	if s.networkRandom.drawBool(faults.LossProbability) {
+		delay += s.networkRandom.drawDuration(0, 10*retransmissionInterval)
 	}
-	if s.random.drawBool(faults.DelayProbability) {
-		delay += s.random.drawDuration(0, faults.MaxDelay)
+	if s.networkRandom.drawBool(faults.DelayProbability) {
+		delay += s.networkRandom.drawDuration(0, faults.MaxDelay)
 	}
 	k.unflushed, k.lastArrivalTime = nil, max(k.lastArrivalTime, s.now+delay)
 	s.inFlightMessageCount += len(messages)

@@ -20,8 +20,8 @@ func (o *Options) enableStateDamage() {
 // injectStateDamage damages values on any number of machines, or loses the index of one. Neither loses a vote, so
 // neither counts against f (C7).
 func (s *Simulation) injectStateDamage(target *machine) func() {
-	if s.random.drawBool(0.2) && s.hasOtherIntactStates(target) {
-		s.crashMachine(target, s.random.drawBool(0.5))
+	if s.faultRandom.drawBool(0.2) && s.hasOtherIntactStates(target) {
+		s.crashMachine(target, s.faultRandom.drawBool(0.5))
 		s.tracef("%s loses its state", target.name)
 		target.disk.store = mvcc.NewMemoryStore()
 		return func() { s.startMachine(target) }
@@ -31,8 +31,8 @@ func (s *Simulation) injectStateDamage(target *machine) func() {
 		if len(keys) == 0 || !s.hasOtherIntactStates(damaged) {
 			continue
 		}
-		for range 1 + s.random.IntN(4) {
-			key := drawElement(s.random, keys...)
+		for range 1 + s.faultRandom.IntN(4) {
+			key := drawElement(s.faultRandom, keys...)
 			s.tracef("%s has damage at key=%x", damaged.name, key)
 			damaged.disk.store.DamageValue(key)
 		}

@@ -80,15 +80,15 @@ func (s *Simulation) drawGroupSize() int {
 	if s.options.ValuePaddingBytes > 0 {
 		return 1 // Large values make a group costly.
 	}
-	return drawElement(s.random, 1, 1, 2, 4)
+	return drawElement(s.workloadRandom, 1, 1, 2, 4)
 }
 
 func (s *Simulation) scheduleWrites(sender *client) {
-	s.scheduleAfter(s.random.drawDuration(0, 4*s.options.OperationInterval), func() {
+	s.scheduleAfter(s.workloadRandom.drawDuration(0, 4*s.options.OperationInterval), func() {
 		activeCount := s.drawGroupSize()
 		for range activeCount {
-			timeout := drawElement(s.random, 300*time.Millisecond, 2*time.Second, longDeadline)
-			s.queueWrite(sender, s.drawTransaction(sender, s.random.IntN(KeyCount)), nil, timeout).onDone = func() {
+			timeout := drawElement(s.workloadRandom, 300*time.Millisecond, 2*time.Second, longDeadline)
+			s.queueWrite(sender, s.drawTransaction(sender, s.workloadRandom.IntN(KeyCount)), nil, timeout).onDone = func() {
 				if activeCount--; activeCount == 0 {
 					s.scheduleWrites(sender)
 				}
@@ -99,12 +99,12 @@ func (s *Simulation) scheduleWrites(sender *client) {
 }
 
 func (s *Simulation) scheduleReads(sender *client) {
-	s.scheduleAfter(s.random.drawDuration(0, 2*s.options.OperationInterval), func() {
+	s.scheduleAfter(s.workloadRandom.drawDuration(0, 2*s.options.OperationInterval), func() {
 		activeCount := s.drawGroupSize()
 		for range activeCount {
-			key := s.random.IntN(KeyCount)
+			key := s.workloadRandom.IntN(KeyCount)
 			list := &wire.Query{Kind: &wire.Query_List{List: &wire.ListQuery{Prefix: namespace + "/"}}}
-			read := s.queueRead(sender, drawElement(s.random, buildGet(key), buildGet(key), buildGetOfAllKeys(), list))
+			read := s.queueRead(sender, drawElement(s.workloadRandom, buildGet(key), buildGet(key), buildGetOfAllKeys(), list))
 			read.onDone = func() {
 				if value := read.Result.Value; value != nil {
 					sender.knownVersions[key] = value.CurrentVersion
@@ -125,8 +125,8 @@ func (s *Simulation) injectRequestBurst(*machine) func() {
 		return nil // Signatures make a burst costly.
 	}
 	s.hasSentBurst = true
-	sender := drawElement(s.random, s.clients...)
-	for index := range drawElement(s.random, 40, 400, 1200) / len(s.companies) {
+	sender := drawElement(s.workloadRandom, s.clients...)
+	for index := range drawElement(s.workloadRandom, 40, 400, 1200) / len(s.companies) {
 		s.scheduleAfter(time.Duration(index)*2500*time.Microsecond, func() {
 			s.startWrite(sender, s.drawTransaction(sender, index%KeyCount), nil, time.Second)
 		})
@@ -136,7 +136,7 @@ func (s *Simulation) injectRequestBurst(*machine) func() {
 }
 
 func (s *Simulation) drawTransaction(sender *client, key int) *wire.Transaction {
-	switch s.random.IntN(6) {
+	switch s.workloadRandom.IntN(6) {
 	case 0, 3:
 		return s.buildTransaction(buildDelete(key))
 	case 1:
