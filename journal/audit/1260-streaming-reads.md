@@ -27,4 +27,9 @@
 **Cost.** `BenchmarkRecordRead`, 2 million reads that hardly repeat, three alternating runs: 2.9 to 3.4 CPU seconds before, 3.6 to 4.1 after. That is 0.3 µs a read, on the
 encoder's goroutine. Such a load still takes 35 bytes a record, so aggregation helps only against readers that repeat themselves.
 
+**Counts are estimates.** Of 20 equal reads by separate commands, each replica recorded 9 to 19, and the merged counts added up to 16, in three of three runs.
+
+**Faults.** During 600 reads, the follower and one replica after another were killed with SIGKILL 11 times each, and one replica's audit directory was deleted. All 600 were
+printed, in 706 valid lines, with one `gap` for that replica.
+
 **Found by a model tester.** A restart evaluated `--since` again if nothing had been printed. A follower retried a replaced cluster for ever. SIGKILL left half a line. Each has a test now.
