@@ -187,7 +187,7 @@ type MemberCounters struct {
 	OutvotedCount uint64
 	// ForgedCount is the number of replies on its own connection with a wrong digest, proof or signature.
 	ForgedCount uint64
-	// LateCount is the number of frames that it left unanswered beyond their timeout.
+	// LateCount is the number of frames that it left unanswered beyond their timeout, or refused in CheckMembers.
 	LateCount uint64
 }
 

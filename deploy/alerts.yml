@@ -69,7 +69,7 @@ groups:
           summary: "{{ $labels.member }} gave your agents provably false answers. Treat its host as taken over."
           runbook: docs/operations/alerts.md#heptadmemberlying
       - alert: HeptadMemberLate
-        expr: count by (member) (increase(heptad_agent_member_late_answers_total[3m]) > 0) > scalar(count(heptad_agent_last_member_check_timestamp_seconds)) / 2
+        expr: count by (member) (increase(heptad_agent_member_late_answers_total[3m]) > 5) > scalar(count(heptad_agent_last_member_check_timestamp_seconds)) / 2
         for: 10m
         labels: {severity: warning}
         annotations:

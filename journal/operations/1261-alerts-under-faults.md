@@ -11,8 +11,10 @@ So `make test-alerts` gives each group of faults a cluster and a Prometheus. Dis
 | KeyOverdue, MemberDisconnected, SlowDisk | 8.4 to 11.3 |
 | RevocationDeferred, once and outside the test: v0.3.0 deferred a revocation, and this build opened its disks | 2 |
 
-**Failures.** `HeptadMemberLate` did not fire for a killed or a paused member: the gateway drops the link, and hosts stop asking. Two other alerts named both members,
-so the rule stays, and its test uses a member that keeps its connections and is silent. Two of nine clusters that started at once on two cores timed out, so they start in turn.
+**Failures.** `HeptadMemberLate` did not fire for a killed or a paused member: the gateway drops the link, and hosts stop asking. Two other alerts named both members.
+The guess that a connected, silent member would fire it was wrong too: its counter stayed at 0 for 15 minutes, because a replica refuses a held frame before the host's timeout.
+A refusal of the periodic check now counts as late if a quorum has answered, and the rule needs more than 5 in 3 minutes.
+Two of nine clusters that started at once on two cores timed out, so they start in turn.
 
 **Gateway latency.** Only replies carry a group, so timing a whole request would need a change of the packet format. Timing a host's first packet until its next reply
 would understate pipelined requests. The gateway measures from the first reply to the quorum's instead. The time fits in the padding of `replyGroup`, the clock

@@ -17,6 +17,8 @@ type Probe struct {
 	Read
 	// These are set at the completion, unless Err is. Compared answered as of the state that a quorum confirmed.
 	Answered, Compared quorum.MemberSet
+
+	asked quorum.MemberSet
 }
 
 // isComparable reports that correct members' answers to query depend only on the reader and the state, and
@@ -40,6 +42,7 @@ func (h *Host) StartProbe(now time.Time, session *Session, probe *Probe) {
 	}
 	for _, member := range order {
 		h.openSession(h.links[member], session)
+		probe.asked.Add(member)
 	}
 	frame := h.newReadFrame(h.lanes[smallReads])
 	frame.probe, frame.isInWindow = probe, false
@@ -50,12 +53,23 @@ func (h *Host) StartProbe(now time.Time, session *Session, probe *Probe) {
 	h.sendRoundRequests(frame)
 }
 
+// countProbeRefusals counts a refusal as late, because a stuck replica refuses a frame before it expires. The expiry
+// has counted the pending members. A forged answer is not in Answered either, and has its own counter.
+func (h *Host) countProbeRefusals(frame *readFrame) {
+	for member := range (frame.probe.asked &^ frame.probe.Answered &^ frame.round.GetPendingMembers()).All() {
+		if counters := &h.links[member].counters; counters.ForgedCount == 0 {
+			counters.LateCount++
+		}
+	}
+}
+
 func (h *Host) completeProbe(frame *readFrame) {
 	probe := frame.probe
 	switch {
 	case probe.isDone: // Its caller owns it again.
 	case frame.round.GetState(0) == quorum.ReadDecided:
 		probe.Answered, probe.Compared = frame.round.GetAnsweredMembers(), frame.round.FindMembersAtSequence(0, frame.round.GetOutcome(0).LastChange)
+		h.countProbeRefusals(frame)
 		h.completeDecidedReads(frame)
 	default:
 		h.handleRefusals(frame, 0, &probe.Read)

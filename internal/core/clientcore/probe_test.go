@@ -36,6 +36,10 @@ func TestProbeJudgesTheSlowestMember(t *testing.T) {
 	}{
 		"correct": {isCompared: true},
 		"silent":  {script: replicatest.DropReplies, expected: clientcore.MemberCounters{LateCount: 1}},
+		"refusal": {
+			script:   replicatest.RefuseRequests,
+			expected: clientcore.MemberCounters{LateCount: 1},
+		},
 		"another answer for the same state": {
 			script: replicatest.EditResults(func(_ *wire.Read, result *wire.QueryResult) bool {
 				result.Head.TimeNs--
