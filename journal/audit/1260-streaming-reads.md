@@ -23,6 +23,8 @@
 |---|---|---|---|---|
 | Beside the load, which reached 18,200 reads a second there | 419,000 | 59,800 | 1.000 | 0 |
 | Afterwards | 508,000 | 72,500 | 1.000 | 0 |
+| One run on 32 idle cores: beside 30,002 reads a second, 1.7 s behind | 626,000 | 89,400 | 1.000 | 0 |
+| The same, afterwards, in 8.2 s | 688,000 | 98,300 | 1.000 | 0 |
 
 **Cost.** `BenchmarkRecordRead`, 2 million reads that hardly repeat, three alternating runs: 2.9 to 3.4 CPU seconds before, 3.6 to 4.1 after. That is 0.3 µs a read, on the
 encoder's goroutine. Such a load still takes 35 bytes a record, so aggregation helps only against readers that repeat themselves.

@@ -13,7 +13,7 @@ So `make test-alerts` gives each group of faults a cluster and a Prometheus. Dis
 
 **Failures.** `HeptadMemberLate` did not fire for a killed or a paused member: the gateway drops the link, and hosts stop asking. Two other alerts named both members.
 The guess that a connected, silent member would fire it was wrong too: its counter stayed at 0 for 15 minutes, because a replica refuses a held frame before the host's timeout.
-A refusal of the periodic check now counts as late if a quorum has answered, and the rule needs more than 5 in 3 minutes.
+A refusal of the periodic check now counts as late if a quorum has answered, and the rule needs more than 5 in 3 minutes. It then fired after 11.9 minutes, in a complete run that passed in 16.
 Two of nine clusters that started at once on two cores timed out, so they start in turn.
 
 **Gateway latency.** Only replies carry a group, so timing a whole request would need a change of the packet format. Timing a host's first packet until its next reply
