@@ -81,11 +81,7 @@ func (s *Session) commitOperations(ctx context.Context, operations []Operation, 
 			}
 			return result, convertCode(recorded.Code, operations[result.FailedOperationIndex].key)
 		}
-		for _, key := range transaction.keys {
-			if key.install != nil {
-				s.client.dataKeys.addKey(key.name, key.key)
-			}
-		}
+		transaction.cacheInstalledKeys(s.client.dataKeys, recorded.Operations)
 		if hasOnlyInstalls {
 			return WriteResult{}, errStaleDataKey
 		}
@@ -183,6 +179,9 @@ func (t *encryptedTransaction) separateInstalls() bool {
 	}
 	if otherBytes <= maxBytesBesideInstall {
 		return false
+	}
+	for _, step := range installs.message.Operations {
+		step.GetInstallDataKey().Fallbacks = nil // The next attempt can use a concurrent writer's key.
 	}
 	t.message.Operations, t.sourceIndexes = installs.message.Operations, installs.sourceIndexes
 	return true

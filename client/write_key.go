@@ -76,8 +76,8 @@ func (s *Session) prepareWriteKey(ctx context.Context, checked writeKey, initial
 		}
 		record = nil
 	}
-	if key, isUsable := s.client.dataKeys.findWriteKey(next, s.id); isUsable { // It was installed after the check.
-		return writeKey{name: next, key: key}, nil
+	if key, isFound := s.findInstalledKey(next); isFound { // It was installed after the check.
+		return key, nil
 	}
 	if record == nil {
 		var err error
@@ -95,7 +95,12 @@ func (s *Session) prepareWriteKey(ctx context.Context, checked writeKey, initial
 	status = record.GetDataKeyStatus()
 	isFresh := initial.observeStatus(namespace, status)
 	if status.GetIsStale() && !isFresh {
-		return s.generateWriteKey(namespace, record)
+		key, err := s.generateWriteKey(namespace, record)
+		// Imports and transactions over many scopes would compute and send three times as many wraps.
+		if err == nil && status.Version > 0 && len(attempt.keys) == 1 {
+			err = s.client.trust.addFallbacks(record, key)
+		}
+		return key, err
 	}
 	if status.GetVersion() >= next.Version {
 		attempt.endFetches(s.client.dataKeys) // getDataKey would wait for this attempt itself.

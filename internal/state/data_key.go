@@ -17,11 +17,12 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 	if access.code != wire.Code_CODE_OK {
 		return access.code
 	}
+	chain := &access.chain
+	status := chain.getDataKeyStatus()
+	install = e.selectFallback(install, status)
 	if len(install.Commitment) == 0 || len(install.Commitment) > wire.MaxCommitmentBytes || !areWrapSizesValid(install.Wraps) {
 		return wire.Code_CODE_INVALID
 	}
-	chain := &access.chain
-	status := chain.getDataKeyStatus()
 	version := status.Version + 1
 	if install.AccessVersion != chain.sumAccessVersions() || install.PreviousVersion != status.Version ||
 		!coversRecipients(install.Wraps, version, name.Company, e.listMeteredRecipients(chain)) {
@@ -54,17 +55,17 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 // isDataKeyUsable accepts a key that was current after the write began, although it is stale or superseded by now.
 // Whoever lost access before the write began never had that key. A rejection would hide the ciphertext
 // from no replica, and would let a grantee that keeps revoking starve every writer (S4).
-func (e *executor) isDataKeyUsable(put *wire.Put, chain *scopeChain) bool {
+func (e *executor) isDataKeyUsable(put *wire.Put, version uint64, chain *scopeChain) bool {
 	if put.ScopeLength != chain.getScopeLength() && e.rules.Has(rules.Scopes) {
 		return false // The grantees of the innermost scope could not decrypt the value (S6).
 	}
 	status := chain.getDataKeyStatus()
 	if put.IsDataKeyFresh && e.rules.Has(rules.FreshDataKeys) {
-		isInstalled := put.DataKeyVersion != 0 && put.DataKeyVersion <= status.Version
-		isCurrent := put.DataKeyVersion == status.Version && len(status.Commitment) > 0
-		return isInstalled && (isCurrent || e.hasDataKey(chain.getInnermost().name, put.DataKeyVersion))
+		isInstalled := version != 0 && version <= status.Version
+		isCurrent := version == status.Version && len(status.Commitment) > 0
+		return isInstalled && (isCurrent || e.hasDataKey(chain.getInnermost().name, version))
 	}
-	return !status.IsStale && put.DataKeyVersion == status.Version
+	return !status.IsStale && version == status.Version
 }
 
 // A new wrapping key voids every pending install in the company's namespaces, so writers need time

@@ -23,12 +23,13 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 	}
 	record := key.record
 	result.Version = getCurrentVersion(record)
+	dataKeyVersion := e.resolveDataKeyVersion(&access.chain, put.DataKeyVersion)
 	switch {
 	case len(put.Ciphertext) == 0 || put.ExpiresAtNs < 0:
 		return wire.Code_CODE_INVALID
 	case len(put.Ciphertext) > wire.MaxCiphertextBytes:
 		return wire.Code_CODE_LIMIT_EXCEEDED
-	case !e.isDataKeyUsable(put, &access.chain):
+	case !e.isDataKeyUsable(put, dataKeyVersion, &access.chain):
 		return wire.Code_CODE_STALE_DATA_KEY
 	case put.ExpectedVersion == nil && record.CasRequired:
 		return wire.Code_CODE_CAS_REQUIRED
@@ -56,7 +57,7 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		Sequence:       e.head.Sequence,
 		Index:          e.requestIndex,
 		CreatedAtNs:    e.head.TimeNs,
-		DataKeyVersion: put.DataKeyVersion,
+		DataKeyVersion: dataKeyVersion,
 		ScopeLength:    access.chain.getScopeLength(),
 	}
 	if len(put.Ciphertext) > maxInlineBytes {

@@ -22,6 +22,8 @@ type transactionState struct {
 	memoBeforeRevocation map[string]memoizedNamespace
 	// isSignerRevoked reports that an earlier operation has revoked the signer.
 	isSignerRevoked bool
+	// fallbackVersions holds the installed version of each data key that a fallback has renumbered.
+	fallbackVersions map[dataKeyName]uint64
 }
 
 // selectLimitCode returns code, which names a limit, unless the block's rules predate it.

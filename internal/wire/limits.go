@@ -109,3 +109,6 @@ const (
 
 // MaxStoredDataKeyCount bounds QueryResult.StoredDataKeys.
 const MaxStoredDataKeyCount = 8
+
+// MaxFallbackInstallCount bounds InstallDataKey.Fallbacks. It is part of the replicated rules.
+const MaxFallbackInstallCount = 2

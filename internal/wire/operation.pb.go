@@ -1591,8 +1591,11 @@ type InstallDataKey struct {
 	PreviousVersion uint64                 `protobuf:"varint,3,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"` // The new version is this plus 1.
 	Commitment      []byte                 `protobuf:"bytes,4,opt,name=commitment,proto3" json:"commitment,omitempty"`                                   // At most MaxCommitmentBytes.
 	Wraps           []*KeyWrap             `protobuf:"bytes,5,rep,name=wraps,proto3" json:"wraps,omitempty"`                                             // One per entry of Namespace.recipients, in any order.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Entry i replaces commitment and wraps if i+1 other installs have followed previous_version. The transaction's
+	// later puts under previous_version plus 1 then get the installed version. At most MaxFallbackInstallCount.
+	Fallbacks     []*FallbackInstall `protobuf:"bytes,6,rep,name=fallbacks,proto3" json:"fallbacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InstallDataKey) Reset() {
@@ -1660,6 +1663,66 @@ func (x *InstallDataKey) GetWraps() []*KeyWrap {
 	return nil
 }
 
+func (x *InstallDataKey) GetFallbacks() []*FallbackInstall {
+	if x != nil {
+		return x.Fallbacks
+	}
+	return nil
+}
+
+// FallbackInstall holds the data key of an InstallDataKey as a later version.
+type FallbackInstall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commitment    []byte                 `protobuf:"bytes,1,opt,name=commitment,proto3" json:"commitment,omitempty"`
+	Wraps         []*KeyWrap             `protobuf:"bytes,2,rep,name=wraps,proto3" json:"wraps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FallbackInstall) Reset() {
+	*x = FallbackInstall{}
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FallbackInstall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FallbackInstall) ProtoMessage() {}
+
+func (x *FallbackInstall) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FallbackInstall.ProtoReflect.Descriptor instead.
+func (*FallbackInstall) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FallbackInstall) GetCommitment() []byte {
+	if x != nil {
+		return x.Commitment
+	}
+	return nil
+}
+
+func (x *FallbackInstall) GetWraps() []*KeyWrap {
+	if x != nil {
+		return x.Wraps
+	}
+	return nil
+}
+
 // RepairWraps adds wraps beside the original ones, which never change. It replaces only earlier
 // repairs by the signer's company, which must be a recipient. It also supplies the versions that
 // a first grant omitted.
@@ -1677,7 +1740,7 @@ type RepairWraps struct {
 
 func (x *RepairWraps) Reset() {
 	*x = RepairWraps{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1752,7 @@ func (x *RepairWraps) String() string {
 func (*RepairWraps) ProtoMessage() {}
 
 func (x *RepairWraps) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[18]
+	mi := &file_heptad_v1_operation_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1765,7 @@ func (x *RepairWraps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairWraps.ProtoReflect.Descriptor instead.
 func (*RepairWraps) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairWraps) GetNamespace() string {
@@ -1756,7 +1819,7 @@ type Revoke struct {
 
 func (x *Revoke) Reset() {
 	*x = Revoke{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1831,7 @@ func (x *Revoke) String() string {
 func (*Revoke) ProtoMessage() {}
 
 func (x *Revoke) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[19]
+	mi := &file_heptad_v1_operation_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1844,7 @@ func (x *Revoke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoke.ProtoReflect.Descriptor instead.
 func (*Revoke) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Revoke) GetTarget() isRevoke_Target {
@@ -1865,7 +1928,7 @@ type PublishWrappingKeys struct {
 
 func (x *PublishWrappingKeys) Reset() {
 	*x = PublishWrappingKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1940,7 @@ func (x *PublishWrappingKeys) String() string {
 func (*PublishWrappingKeys) ProtoMessage() {}
 
 func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[20]
+	mi := &file_heptad_v1_operation_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1953,7 @@ func (x *PublishWrappingKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishWrappingKeys.ProtoReflect.Descriptor instead.
 func (*PublishWrappingKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PublishWrappingKeys) GetIssuerKey() *WrappingKey {
@@ -1918,7 +1981,7 @@ type RegisterWorkload struct {
 
 func (x *RegisterWorkload) Reset() {
 	*x = RegisterWorkload{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1993,7 @@ func (x *RegisterWorkload) String() string {
 func (*RegisterWorkload) ProtoMessage() {}
 
 func (x *RegisterWorkload) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[21]
+	mi := &file_heptad_v1_operation_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2006,7 @@ func (x *RegisterWorkload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterWorkload.ProtoReflect.Descriptor instead.
 func (*RegisterWorkload) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RegisterWorkload) GetId() string {
@@ -1965,7 +2028,7 @@ type SpendToken struct {
 
 func (x *SpendToken) Reset() {
 	*x = SpendToken{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2040,7 @@ func (x *SpendToken) String() string {
 func (*SpendToken) ProtoMessage() {}
 
 func (x *SpendToken) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[22]
+	mi := &file_heptad_v1_operation_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2053,7 @@ func (x *SpendToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpendToken.ProtoReflect.Descriptor instead.
 func (*SpendToken) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SpendToken) GetTokenId() []byte {
@@ -2024,7 +2087,7 @@ type OperationResult struct {
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2099,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[23]
+	mi := &file_heptad_v1_operation_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2112,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{23}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OperationResult) GetVersion() uint64 {
@@ -2100,7 +2163,7 @@ type MembershipCommand struct {
 
 func (x *MembershipCommand) Reset() {
 	*x = MembershipCommand{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2112,7 +2175,7 @@ func (x *MembershipCommand) String() string {
 func (*MembershipCommand) ProtoMessage() {}
 
 func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[24]
+	mi := &file_heptad_v1_operation_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2125,7 +2188,7 @@ func (x *MembershipCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipCommand.ProtoReflect.Descriptor instead.
 func (*MembershipCommand) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{24}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MembershipCommand) GetKind() isMembershipCommand_Kind {
@@ -2257,7 +2320,7 @@ type InstallKeys struct {
 
 func (x *InstallKeys) Reset() {
 	*x = InstallKeys{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[25]
+	mi := &file_heptad_v1_operation_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2332,7 @@ func (x *InstallKeys) String() string {
 func (*InstallKeys) ProtoMessage() {}
 
 func (x *InstallKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[25]
+	mi := &file_heptad_v1_operation_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2345,7 @@ func (x *InstallKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallKeys.ProtoReflect.Descriptor instead.
 func (*InstallKeys) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{25}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InstallKeys) GetGeneration() uint64 {
@@ -2319,7 +2382,7 @@ type RevokeKey struct {
 
 func (x *RevokeKey) Reset() {
 	*x = RevokeKey{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[26]
+	mi := &file_heptad_v1_operation_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2394,7 @@ func (x *RevokeKey) String() string {
 func (*RevokeKey) ProtoMessage() {}
 
 func (x *RevokeKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[26]
+	mi := &file_heptad_v1_operation_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2407,7 @@ func (x *RevokeKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeKey.ProtoReflect.Descriptor instead.
 func (*RevokeKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{26}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeKey) GetMember() uint32 {
@@ -2382,7 +2445,7 @@ type Suspend struct {
 
 func (x *Suspend) Reset() {
 	*x = Suspend{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[27]
+	mi := &file_heptad_v1_operation_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2457,7 @@ func (x *Suspend) String() string {
 func (*Suspend) ProtoMessage() {}
 
 func (x *Suspend) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[27]
+	mi := &file_heptad_v1_operation_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +2470,7 @@ func (x *Suspend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspend.ProtoReflect.Descriptor instead.
 func (*Suspend) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{27}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Suspend) GetMember() uint32 {
@@ -2440,7 +2503,7 @@ type RequestRotation struct {
 
 func (x *RequestRotation) Reset() {
 	*x = RequestRotation{}
-	mi := &file_heptad_v1_operation_proto_msgTypes[28]
+	mi := &file_heptad_v1_operation_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2515,7 @@ func (x *RequestRotation) String() string {
 func (*RequestRotation) ProtoMessage() {}
 
 func (x *RequestRotation) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_operation_proto_msgTypes[28]
+	mi := &file_heptad_v1_operation_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2528,7 @@ func (x *RequestRotation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRotation.ProtoReflect.Descriptor instead.
 func (*RequestRotation) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{28}
+	return file_heptad_v1_operation_proto_rawDescGZIP(), []int{29}
 }
 
 var File_heptad_v1_operation_proto protoreflect.FileDescriptor
@@ -2585,7 +2648,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\n" +
 	"ciphertext\x18\x04 \x01(\fR\n" +
 	"ciphertext\x12\x16\n" +
-	"\x06author\x18\x05 \x01(\tR\x06author\"\xca\x01\n" +
+	"\x06author\x18\x05 \x01(\tR\x06author\"\x84\x02\n" +
 	"\x0eInstallDataKey\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12%\n" +
 	"\x0eaccess_version\x18\x02 \x01(\x04R\raccessVersion\x12)\n" +
@@ -2593,7 +2656,13 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x04 \x01(\fR\n" +
 	"commitment\x12(\n" +
-	"\x05wraps\x18\x05 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"\xad\x01\n" +
+	"\x05wraps\x18\x05 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x128\n" +
+	"\tfallbacks\x18\x06 \x03(\v2\x1a.heptad.v1.FallbackInstallR\tfallbacks\"[\n" +
+	"\x0fFallbackInstall\x12\x1e\n" +
+	"\n" +
+	"commitment\x18\x01 \x01(\fR\n" +
+	"commitment\x12(\n" +
+	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\"\xad\x01\n" +
 	"\vRepairWraps\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +
 	"\x05wraps\x18\x02 \x03(\v2\x12.heptad.v1.KeyWrapR\x05wraps\x12%\n" +
@@ -2693,7 +2762,7 @@ func file_heptad_v1_operation_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_operation_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_heptad_v1_operation_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_heptad_v1_operation_proto_goTypes = []any{
 	(Code)(0),                   // 0: heptad.v1.Code
 	(*Transaction)(nil),         // 1: heptad.v1.Transaction
@@ -2714,22 +2783,23 @@ var file_heptad_v1_operation_proto_goTypes = []any{
 	(*SetBlock)(nil),            // 16: heptad.v1.SetBlock
 	(*KeyWrap)(nil),             // 17: heptad.v1.KeyWrap
 	(*InstallDataKey)(nil),      // 18: heptad.v1.InstallDataKey
-	(*RepairWraps)(nil),         // 19: heptad.v1.RepairWraps
-	(*Revoke)(nil),              // 20: heptad.v1.Revoke
-	(*PublishWrappingKeys)(nil), // 21: heptad.v1.PublishWrappingKeys
-	(*RegisterWorkload)(nil),    // 22: heptad.v1.RegisterWorkload
-	(*SpendToken)(nil),          // 23: heptad.v1.SpendToken
-	(*OperationResult)(nil),     // 24: heptad.v1.OperationResult
-	(*MembershipCommand)(nil),   // 25: heptad.v1.MembershipCommand
-	(*InstallKeys)(nil),         // 26: heptad.v1.InstallKeys
-	(*RevokeKey)(nil),           // 27: heptad.v1.RevokeKey
-	(*Suspend)(nil),             // 28: heptad.v1.Suspend
-	(*RequestRotation)(nil),     // 29: heptad.v1.RequestRotation
-	(*ConfirmTrust)(nil),        // 30: heptad.v1.ConfirmTrust
-	(*WrappingKey)(nil),         // 31: heptad.v1.WrappingKey
-	(*Approve)(nil),             // 32: heptad.v1.Approve
-	(*PendingApproval)(nil),     // 33: heptad.v1.PendingApproval
-	(*CertificateChain)(nil),    // 34: heptad.v1.CertificateChain
+	(*FallbackInstall)(nil),     // 19: heptad.v1.FallbackInstall
+	(*RepairWraps)(nil),         // 20: heptad.v1.RepairWraps
+	(*Revoke)(nil),              // 21: heptad.v1.Revoke
+	(*PublishWrappingKeys)(nil), // 22: heptad.v1.PublishWrappingKeys
+	(*RegisterWorkload)(nil),    // 23: heptad.v1.RegisterWorkload
+	(*SpendToken)(nil),          // 24: heptad.v1.SpendToken
+	(*OperationResult)(nil),     // 25: heptad.v1.OperationResult
+	(*MembershipCommand)(nil),   // 26: heptad.v1.MembershipCommand
+	(*InstallKeys)(nil),         // 27: heptad.v1.InstallKeys
+	(*RevokeKey)(nil),           // 28: heptad.v1.RevokeKey
+	(*Suspend)(nil),             // 29: heptad.v1.Suspend
+	(*RequestRotation)(nil),     // 30: heptad.v1.RequestRotation
+	(*ConfirmTrust)(nil),        // 31: heptad.v1.ConfirmTrust
+	(*WrappingKey)(nil),         // 32: heptad.v1.WrappingKey
+	(*Approve)(nil),             // 33: heptad.v1.Approve
+	(*PendingApproval)(nil),     // 34: heptad.v1.PendingApproval
+	(*CertificateChain)(nil),    // 35: heptad.v1.CertificateChain
 }
 var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
@@ -2747,33 +2817,35 @@ var file_heptad_v1_operation_proto_depIdxs = []int32{
 	14, // 12: heptad.v1.Operation.set_grant:type_name -> heptad.v1.SetGrant
 	15, // 13: heptad.v1.Operation.remove_grant:type_name -> heptad.v1.RemoveGrant
 	16, // 14: heptad.v1.Operation.set_block:type_name -> heptad.v1.SetBlock
-	19, // 15: heptad.v1.Operation.repair_wraps:type_name -> heptad.v1.RepairWraps
-	20, // 16: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
-	21, // 17: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
-	22, // 18: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
-	23, // 19: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
-	30, // 20: heptad.v1.Operation.confirm_trust:type_name -> heptad.v1.ConfirmTrust
+	20, // 15: heptad.v1.Operation.repair_wraps:type_name -> heptad.v1.RepairWraps
+	21, // 16: heptad.v1.Operation.revoke:type_name -> heptad.v1.Revoke
+	22, // 17: heptad.v1.Operation.publish_wrapping_keys:type_name -> heptad.v1.PublishWrappingKeys
+	23, // 18: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
+	24, // 19: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
+	31, // 20: heptad.v1.Operation.confirm_trust:type_name -> heptad.v1.ConfirmTrust
 	6,  // 21: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
 	9,  // 22: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
 	13, // 23: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
 	17, // 24: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
 	17, // 25: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
 	17, // 26: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	17, // 27: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
-	31, // 28: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
-	31, // 29: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
-	26, // 30: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
-	27, // 31: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
-	28, // 32: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
-	29, // 33: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
-	32, // 34: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
-	33, // 35: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
-	34, // 36: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	19, // 27: heptad.v1.InstallDataKey.fallbacks:type_name -> heptad.v1.FallbackInstall
+	17, // 28: heptad.v1.FallbackInstall.wraps:type_name -> heptad.v1.KeyWrap
+	17, // 29: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
+	32, // 30: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
+	32, // 31: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
+	27, // 32: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
+	28, // 33: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
+	29, // 34: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
+	30, // 35: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
+	33, // 36: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
+	34, // 37: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
+	35, // 38: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_operation_proto_init() }
@@ -2810,11 +2882,11 @@ func file_heptad_v1_operation_proto_init() {
 	file_heptad_v1_operation_proto_msgTypes[3].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[6].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[7].OneofWrappers = []any{}
-	file_heptad_v1_operation_proto_msgTypes[19].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[20].OneofWrappers = []any{
 		(*Revoke_Fingerprint)(nil),
 		(*Revoke_Id)(nil),
 	}
-	file_heptad_v1_operation_proto_msgTypes[24].OneofWrappers = []any{
+	file_heptad_v1_operation_proto_msgTypes[25].OneofWrappers = []any{
 		(*MembershipCommand_InstallKeys)(nil),
 		(*MembershipCommand_RevokeKey)(nil),
 		(*MembershipCommand_Suspend)(nil),
@@ -2829,7 +2901,7 @@ func file_heptad_v1_operation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_operation_proto_rawDesc), len(file_heptad_v1_operation_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

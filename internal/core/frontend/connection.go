@@ -85,7 +85,7 @@ type Connection struct {
 	recentFrames [2]frameTable
 
 	// hintedNamespaces belongs to keyHints. The oldest is first.
-	hintedNamespaces []*namespaceReaders
+	hintedNamespaces []hintedNamespace
 }
 
 // Accept returns a connection without a session.

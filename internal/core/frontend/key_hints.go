@@ -11,9 +11,12 @@ import (
 // maxHintedNamespaceCount bounds the namespaces for which one connection awaits a hint. A further one replaces the oldest.
 const maxHintedNamespaceCount = 256
 
+// maxHintsPerRead covers the concurrent installs after two revocations (S4), and bounds what a former reader learns.
+const maxHintsPerRead = 2 * (1 + wire.MaxFallbackInstallCount)
+
 // keyHints tells hosts of new data keys in the namespaces that they use, so that they can fetch such a key beside their
-// next request instead of after it (S5). Only the member that returns a host's results does so. Each hint follows
-// an authorized read since the namespace's previous hint.
+// next request instead of after it (S5). Only the member that returns a host's results does so. An authorized
+// read is followed by at most maxHintsPerRead hints for its namespace.
 type keyHints struct {
 	// mutex also guards Connection.hintedNamespaces.
 	mutex       sync.RWMutex
@@ -23,6 +26,18 @@ type keyHints struct {
 type namespaceReaders struct {
 	namespace   string
 	connections []*Connection
+}
+
+// hintedNamespace is a namespace for which a connection awaits hints.
+type hintedNamespace struct {
+	readers *namespaceReaders
+	// hintCount is the number of hints since the connection's last read.
+	hintCount int
+}
+
+// findHintedNamespace requires keyHints.mutex, and returns an index of c.hintedNamespaces or -1.
+func (c *Connection) findHintedNamespace(readers *namespaceReaders) int {
+	return slices.IndexFunc(c.hintedNamespaces, func(hinted hintedNamespace) bool { return hinted.readers == readers })
 }
 
 // cutNamespace returns the first two segments of name.
@@ -41,7 +56,7 @@ func (h *keyHints) recordRead(reader *Connection, query *wire.Query) {
 		return
 	}
 	h.mutex.RLock()
-	isRecorded := slices.Contains(reader.hintedNamespaces, h.byNamespace[namespace])
+	isRecorded := slices.Contains(reader.hintedNamespaces, hintedNamespace{readers: h.byNamespace[namespace]})
 	h.mutex.RUnlock()
 	if !isRecorded {
 		h.addReader(reader, namespace)
@@ -52,11 +67,15 @@ func (h *keyHints) addReader(reader *Connection, namespace string) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	readers := h.byNamespace[namespace]
-	if reader.isClosed.Load() || slices.Contains(reader.hintedNamespaces, readers) {
+	if reader.isClosed.Load() {
+		return
+	}
+	if index := reader.findHintedNamespace(readers); index >= 0 {
+		reader.hintedNamespaces[index].hintCount = 0
 		return
 	}
 	if len(reader.hintedNamespaces) == maxHintedNamespaceCount {
-		h.removeReader(reader, reader.hintedNamespaces[0])
+		h.removeReader(reader, reader.hintedNamespaces[0].readers)
 		reader.hintedNamespaces = slices.Delete(reader.hintedNamespaces, 0, 1)
 	}
 	if readers == nil {
@@ -64,7 +83,7 @@ func (h *keyHints) addReader(reader *Connection, namespace string) {
 		h.byNamespace[readers.namespace] = readers
 	}
 	readers.connections = append(readers.connections, reader)
-	reader.hintedNamespaces = append(reader.hintedNamespaces, readers)
+	reader.hintedNamespaces = append(reader.hintedNamespaces, hintedNamespace{readers: readers})
 }
 
 // removeReader requires h.mutex, and leaves reader.hintedNamespaces to the caller.
@@ -82,13 +101,13 @@ func deleteElement[Element comparable](elements []Element, deleted Element) []El
 func (h *keyHints) removeConnection(closed *Connection) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for _, readers := range closed.hintedNamespaces {
-		h.removeReader(closed, readers)
+	for _, hinted := range closed.hintedNamespaces {
+		h.removeReader(closed, hinted.readers)
 	}
 	closed.hintedNamespaces = nil
 }
 
-// takeReaders returns the connections that await a hint for namespace, and forgets them.
+// takeReaders returns the connections that await a hint for namespace, and forgets those that get their last.
 func (h *keyHints) takeReaders(namespace string) []*Connection {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -96,11 +115,21 @@ func (h *keyHints) takeReaders(namespace string) []*Connection {
 	if readers == nil {
 		return nil
 	}
-	delete(h.byNamespace, namespace)
-	for _, reader := range readers.connections {
-		reader.hintedNamespaces = deleteElement(reader.hintedNamespaces, readers)
+	recipients := readers.connections
+	readers.connections = nil
+	for _, reader := range recipients {
+		index := reader.findHintedNamespace(readers)
+		reader.hintedNamespaces[index].hintCount++
+		if reader.hintedNamespaces[index].hintCount < maxHintsPerRead {
+			readers.connections = append(readers.connections, reader)
+		} else {
+			reader.hintedNamespaces = slices.Delete(reader.hintedNamespaces, index, index+1)
+		}
 	}
-	return readers.connections
+	if len(readers.connections) == 0 {
+		delete(h.byNamespace, namespace)
+	}
+	return recipients
 }
 
 // queueHints takes the data keys that a block has installed.

@@ -19,15 +19,22 @@ func TestS5HintFollowsOnlyAnAuthorizedReadWithResults(t *testing.T) {
 		frame.IncludesResults = client != digestReader
 		client.exchangeFrame(frame)
 	}
-	for version := range uint64(2) {
-		block := f.executeBlock(f.signRequest(f.Companies[0].Operator, buildPut([]byte("value"))))
-		block.InstalledKeys = []*wire.DataKeyHint{{Namespace: testNamespace + "2"}, {Namespace: testNamespace, Version: 2 + version}}
-		f.server.HandleOutcomes([]*node.SignedBlock{block}, nil, f.newEffects())
+	// The second read restores the count of hints.
+	for _, installCount := range []uint64{1, maxHintsPerRead + 1} {
+		for version := range installCount {
+			block := f.executeBlock(f.signRequest(f.Companies[0].Operator, buildPut([]byte("value"))))
+			installed := &wire.DataKeyHint{Namespace: testNamespace, Version: 2 + version}
+			block.InstalledKeys = []*wire.DataKeyHint{{Namespace: testNamespace + "2"}, installed}
+			f.server.HandleOutcomes([]*node.SignedBlock{block}, nil, f.newEffects())
+			if version < maxHintsPerRead {
+				require.True(t, installed.EqualVT(reader.receiveReply().GetDataKeyHint()))
+			}
+		}
+		require.Empty(t, reader.messages, "a hint after maxHintsPerRead needs another read")
+		frame := reader.buildFrame(buildGet())
+		frame.IncludesResults = true
+		reader.exchangeFrame(frame)
 	}
-	hint := reader.receiveReply().GetDataKeyHint()
-	require.Equal(t, testNamespace, hint.GetNamespace())
-	require.EqualValues(t, 2, hint.GetVersion())
-	require.Empty(t, reader.messages, "a second hint needs another read")
 	require.Empty(t, digestReader.messages)
 	require.Empty(t, stranger.messages)
 }

@@ -104,6 +104,8 @@ const (
 	ScopedStaleness = Feature(Revision3)
 	// PrunedDataKeys: a superseded data key is deleted once no value uses it.
 	PrunedDataKeys = Feature(Revision3)
+	// FallbackInstalls: an install that follows a concurrent one adds its data key as a later version (S4).
+	FallbackInstalls = Feature(Revision3)
 	// BoundedRevocations: revocations count against a quota, and one can cover all that was issued before a time.
 	BoundedRevocations = Feature(Revision3)
 	// RemovedOwners: a removed company receives no data key of its own namespaces.
