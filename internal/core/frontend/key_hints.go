@@ -51,7 +51,8 @@ func cutNamespace(name string) string {
 
 // recordRead takes an authorized query whose result goes to reader.
 func (h *keyHints) recordRead(reader *Connection, query *wire.Query) {
-	namespace := cutNamespace(query.GetGet().GetKey() + query.GetDataKeyStatus().GetKey())
+	name := query.GetGet().GetKey() + query.GetDataKeyStatus().GetKey() + query.GetNamespace().GetNamespace()
+	namespace := cutNamespace(name)
 	if namespace == "" {
 		return
 	}

@@ -49,3 +49,12 @@ func TestHintedNamespacesAreBoundedAndEndWithTheConnection(t *testing.T) {
 	client.closeConnection()
 	require.Empty(t, hints.byNamespace)
 }
+
+func TestS5PrefetchOfANamespaceAwaitsHints(t *testing.T) {
+	f := newFixture(t)
+	reader, query := f.connectClient(f.enrollReader("reader")), &wire.NamespaceQuery{Namespace: testNamespace}
+	frame := reader.buildFrame(&wire.Query{Kind: &wire.Query_Namespace{Namespace: query}})
+	frame.IncludesResults = true
+	reader.exchangeFrame(frame)
+	require.Len(t, f.server.keyHints.takeReaders(testNamespace), 1)
+}
