@@ -747,6 +747,7 @@ type Forward struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Requests          [][]byte               `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	CommittedSequence uint64                 `protobuf:"varint,2,opt,name=committed_sequence,json=committedSequence,proto3" json:"committed_sequence,omitempty"` // The sender's; the primary skips requests that it committed later.
+	Digests           [][]byte               `protobuf:"bytes,3,rep,name=digests,proto3" json:"digests,omitempty"`                                               // Of further requests, which the primary asks for with a BodyRequest if it lacks them.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -795,6 +796,58 @@ func (x *Forward) GetCommittedSequence() uint64 {
 	return 0
 }
 
+func (x *Forward) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+// BodyRequest asks a backup to forward the requests that its Forward has named by digest (V5).
+type BodyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       [][]byte               `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BodyRequest) Reset() {
+	*x = BodyRequest{}
+	mi := &file_heptad_v1_peer_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BodyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BodyRequest) ProtoMessage() {}
+
+func (x *BodyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_peer_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BodyRequest.ProtoReflect.Descriptor instead.
+func (*BodyRequest) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *BodyRequest) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 // BlockReference names a block by sequence number and digest.
 type BlockReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -806,7 +859,7 @@ type BlockReference struct {
 
 func (x *BlockReference) Reset() {
 	*x = BlockReference{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[11]
+	mi := &file_heptad_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +871,7 @@ func (x *BlockReference) String() string {
 func (*BlockReference) ProtoMessage() {}
 
 func (x *BlockReference) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[11]
+	mi := &file_heptad_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +884,7 @@ func (x *BlockReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockReference.ProtoReflect.Descriptor instead.
 func (*BlockReference) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BlockReference) GetSequence() uint64 {
@@ -861,7 +914,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[12]
+	mi := &file_heptad_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -873,7 +926,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[12]
+	mi := &file_heptad_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -886,7 +939,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BlockRequest) GetSequence() uint64 {
@@ -930,7 +983,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[13]
+	mi := &file_heptad_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +995,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[13]
+	mi := &file_heptad_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1008,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checkpoint) GetSequence() uint64 {
@@ -1023,7 +1076,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[14]
+	mi := &file_heptad_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1088,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[14]
+	mi := &file_heptad_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1101,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Status) GetEpoch() uint64 {
@@ -1252,7 +1305,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[15]
+	mi := &file_heptad_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1317,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[15]
+	mi := &file_heptad_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1330,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogRequest) GetFirstSequence() uint64 {
@@ -1312,7 +1365,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[16]
+	mi := &file_heptad_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1377,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[16]
+	mi := &file_heptad_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1390,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogResponse) GetBlocks() [][]byte {
@@ -1365,7 +1418,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[17]
+	mi := &file_heptad_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1430,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[17]
+	mi := &file_heptad_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1443,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotRequest) GetSequence() uint64 {
@@ -1418,7 +1471,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[18]
+	mi := &file_heptad_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1483,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[18]
+	mi := &file_heptad_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1496,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotResponse) GetSequence() uint64 {
@@ -1479,7 +1532,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	mi := &file_heptad_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1544,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	mi := &file_heptad_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1557,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairRequest) GetId() uint64 {
@@ -1538,7 +1591,7 @@ type RepairResponse struct {
 
 func (x *RepairResponse) Reset() {
 	*x = RepairResponse{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[20]
+	mi := &file_heptad_v1_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1603,7 @@ func (x *RepairResponse) String() string {
 func (*RepairResponse) ProtoMessage() {}
 
 func (x *RepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[20]
+	mi := &file_heptad_v1_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1616,7 @@ func (x *RepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResponse.ProtoReflect.Descriptor instead.
 func (*RepairResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairResponse) GetId() uint64 {
@@ -1604,6 +1657,7 @@ type PeerMessage struct {
 	//	*PeerMessage_ExecutedAnswer
 	//	*PeerMessage_SnapshotRequest
 	//	*PeerMessage_SnapshotResponse
+	//	*PeerMessage_BodyRequest
 	//	*PeerMessage_NextMemberList
 	//	*PeerMessage_RepairRequest
 	//	*PeerMessage_RepairResponse
@@ -1614,7 +1668,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[21]
+	mi := &file_heptad_v1_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1680,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[21]
+	mi := &file_heptad_v1_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1693,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1820,6 +1874,15 @@ func (x *PeerMessage) GetSnapshotResponse() *SnapshotResponse {
 	return nil
 }
 
+func (x *PeerMessage) GetBodyRequest() *BodyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_BodyRequest); ok {
+			return x.BodyRequest
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetNextMemberList() *NextMemberList {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_NextMemberList); ok {
@@ -1927,6 +1990,10 @@ type PeerMessage_SnapshotResponse struct {
 	SnapshotResponse *SnapshotResponse `protobuf:"bytes,19,opt,name=snapshot_response,json=snapshotResponse,proto3,oneof"`
 }
 
+type PeerMessage_BodyRequest struct {
+	BodyRequest *BodyRequest `protobuf:"bytes,20,opt,name=body_request,json=bodyRequest,proto3,oneof"`
+}
+
 type PeerMessage_NextMemberList struct {
 	NextMemberList *NextMemberList `protobuf:"bytes,30,opt,name=next_member_list,json=nextMemberList,proto3,oneof"`
 }
@@ -1976,6 +2043,8 @@ func (*PeerMessage_ExecutedAnswer) isPeerMessage_Body() {}
 func (*PeerMessage_SnapshotRequest) isPeerMessage_Body() {}
 
 func (*PeerMessage_SnapshotResponse) isPeerMessage_Body() {}
+
+func (*PeerMessage_BodyRequest) isPeerMessage_Body() {}
 
 func (*PeerMessage_NextMemberList) isPeerMessage_Body() {}
 
@@ -2038,10 +2107,13 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12>\n" +
 	"\fsigner_chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\vsignerChain\x12+\n" +
 	"\bprepares\x18\x03 \x03(\v2\x0f.heptad.v1.VoteR\bprepares\x12/\n" +
-	"\tnew_views\x18\x04 \x03(\v2\x12.heptad.v1.NewViewR\bnewViews\"T\n" +
+	"\tnew_views\x18\x04 \x03(\v2\x12.heptad.v1.NewViewR\bnewViews\"n\n" +
 	"\aForward\x12\x1a\n" +
 	"\brequests\x18\x01 \x03(\fR\brequests\x12-\n" +
-	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\"D\n" +
+	"\x12committed_sequence\x18\x02 \x01(\x04R\x11committedSequence\x12\x18\n" +
+	"\adigests\x18\x03 \x03(\fR\adigests\"'\n" +
+	"\vBodyRequest\x12\x18\n" +
+	"\adigests\x18\x01 \x03(\fR\adigests\"D\n" +
 	"\x0eBlockReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x92\x01\n" +
@@ -2111,7 +2183,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\"8\n" +
 	"\x0eRepairResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06values\x18\x02 \x01(\fR\x06values\"\xda\t\n" +
+	"\x06values\x18\x02 \x01(\fR\x06values\"\x97\n" +
+	"\n" +
 	"\vPeerMessage\x12.\n" +
 	"\abinding\x18\x01 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x12'\n" +
 	"\x0ebinding_lapsed\x18\x02 \x01(\bH\x00R\rbindingLapsed\x12+\n" +
@@ -2135,7 +2208,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x0eexecuted_query\x18\x10 \x01(\x04H\x00R\rexecutedQuery\x12D\n" +
 	"\x0fexecuted_answer\x18\x11 \x01(\v2\x19.heptad.v1.BlockReferenceH\x00R\x0eexecutedAnswer\x12G\n" +
 	"\x10snapshot_request\x18\x12 \x01(\v2\x1a.heptad.v1.SnapshotRequestH\x00R\x0fsnapshotRequest\x12J\n" +
-	"\x11snapshot_response\x18\x13 \x01(\v2\x1b.heptad.v1.SnapshotResponseH\x00R\x10snapshotResponse\x12E\n" +
+	"\x11snapshot_response\x18\x13 \x01(\v2\x1b.heptad.v1.SnapshotResponseH\x00R\x10snapshotResponse\x12;\n" +
+	"\fbody_request\x18\x14 \x01(\v2\x16.heptad.v1.BodyRequestH\x00R\vbodyRequest\x12E\n" +
 	"\x10next_member_list\x18\x1e \x01(\v2\x19.heptad.v1.NextMemberListH\x00R\x0enextMemberList\x12A\n" +
 	"\x0erepair_request\x18( \x01(\v2\x18.heptad.v1.RepairRequestH\x00R\rrepairRequest\x12D\n" +
 	"\x0frepair_response\x18) \x01(\v2\x19.heptad.v1.RepairResponseH\x00R\x0erepairResponseB\x06\n" +
@@ -2159,7 +2233,7 @@ func file_heptad_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_heptad_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_heptad_v1_peer_proto_goTypes = []any{
 	(Phase)(0),                // 0: heptad.v1.Phase
 	(*Block)(nil),             // 1: heptad.v1.Block
@@ -2173,27 +2247,28 @@ var file_heptad_v1_peer_proto_goTypes = []any{
 	(*Equivocation)(nil),      // 9: heptad.v1.Equivocation
 	(*EquivocationProof)(nil), // 10: heptad.v1.EquivocationProof
 	(*Forward)(nil),           // 11: heptad.v1.Forward
-	(*BlockReference)(nil),    // 12: heptad.v1.BlockReference
-	(*BlockRequest)(nil),      // 13: heptad.v1.BlockRequest
-	(*Checkpoint)(nil),        // 14: heptad.v1.Checkpoint
-	(*Status)(nil),            // 15: heptad.v1.Status
-	(*LogRequest)(nil),        // 16: heptad.v1.LogRequest
-	(*LogResponse)(nil),       // 17: heptad.v1.LogResponse
-	(*SnapshotRequest)(nil),   // 18: heptad.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),  // 19: heptad.v1.SnapshotResponse
-	(*RepairRequest)(nil),     // 20: heptad.v1.RepairRequest
-	(*RepairResponse)(nil),    // 21: heptad.v1.RepairResponse
-	(*PeerMessage)(nil),       // 22: heptad.v1.PeerMessage
-	(*MemberSignature)(nil),   // 23: heptad.v1.MemberSignature
-	(*CertificateChain)(nil),  // 24: heptad.v1.CertificateChain
-	(*Binding)(nil),           // 25: heptad.v1.Binding
-	(*NextMemberList)(nil),    // 26: heptad.v1.NextMemberList
+	(*BodyRequest)(nil),       // 12: heptad.v1.BodyRequest
+	(*BlockReference)(nil),    // 13: heptad.v1.BlockReference
+	(*BlockRequest)(nil),      // 14: heptad.v1.BlockRequest
+	(*Checkpoint)(nil),        // 15: heptad.v1.Checkpoint
+	(*Status)(nil),            // 16: heptad.v1.Status
+	(*LogRequest)(nil),        // 17: heptad.v1.LogRequest
+	(*LogResponse)(nil),       // 18: heptad.v1.LogResponse
+	(*SnapshotRequest)(nil),   // 19: heptad.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),  // 20: heptad.v1.SnapshotResponse
+	(*RepairRequest)(nil),     // 21: heptad.v1.RepairRequest
+	(*RepairResponse)(nil),    // 22: heptad.v1.RepairResponse
+	(*PeerMessage)(nil),       // 23: heptad.v1.PeerMessage
+	(*MemberSignature)(nil),   // 24: heptad.v1.MemberSignature
+	(*CertificateChain)(nil),  // 25: heptad.v1.CertificateChain
+	(*Binding)(nil),           // 26: heptad.v1.Binding
+	(*NextMemberList)(nil),    // 27: heptad.v1.NextMemberList
 }
 var file_heptad_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Ballot.phase:type_name -> heptad.v1.Phase
 	2,  // 1: heptad.v1.Vote.ballot:type_name -> heptad.v1.Ballot
 	2,  // 2: heptad.v1.Certificate.ballot:type_name -> heptad.v1.Ballot
-	23, // 3: heptad.v1.Certificate.signatures:type_name -> heptad.v1.MemberSignature
+	24, // 3: heptad.v1.Certificate.signatures:type_name -> heptad.v1.MemberSignature
 	3,  // 4: heptad.v1.Proposal.vote:type_name -> heptad.v1.Vote
 	3,  // 5: heptad.v1.Prepare.vote:type_name -> heptad.v1.Vote
 	3,  // 6: heptad.v1.ViewChange.vote:type_name -> heptad.v1.Vote
@@ -2202,14 +2277,14 @@ var file_heptad_v1_peer_proto_depIdxs = []int32{
 	4,  // 9: heptad.v1.NewView.tip:type_name -> heptad.v1.Certificate
 	3,  // 10: heptad.v1.Equivocation.first:type_name -> heptad.v1.Vote
 	3,  // 11: heptad.v1.Equivocation.second:type_name -> heptad.v1.Vote
-	24, // 12: heptad.v1.EquivocationProof.signer_chain:type_name -> heptad.v1.CertificateChain
+	25, // 12: heptad.v1.EquivocationProof.signer_chain:type_name -> heptad.v1.CertificateChain
 	3,  // 13: heptad.v1.EquivocationProof.prepares:type_name -> heptad.v1.Vote
 	8,  // 14: heptad.v1.EquivocationProof.new_views:type_name -> heptad.v1.NewView
-	14, // 15: heptad.v1.Status.checkpoints:type_name -> heptad.v1.Checkpoint
+	15, // 15: heptad.v1.Status.checkpoints:type_name -> heptad.v1.Checkpoint
 	3,  // 16: heptad.v1.Status.highest_vote_of_receiver:type_name -> heptad.v1.Vote
 	4,  // 17: heptad.v1.LogResponse.commit:type_name -> heptad.v1.Certificate
-	25, // 18: heptad.v1.PeerMessage.binding:type_name -> heptad.v1.Binding
-	15, // 19: heptad.v1.PeerMessage.status:type_name -> heptad.v1.Status
+	26, // 18: heptad.v1.PeerMessage.binding:type_name -> heptad.v1.Binding
+	16, // 19: heptad.v1.PeerMessage.status:type_name -> heptad.v1.Status
 	5,  // 20: heptad.v1.PeerMessage.proposal:type_name -> heptad.v1.Proposal
 	6,  // 21: heptad.v1.PeerMessage.prepare:type_name -> heptad.v1.Prepare
 	3,  // 22: heptad.v1.PeerMessage.commit:type_name -> heptad.v1.Vote
@@ -2217,20 +2292,21 @@ var file_heptad_v1_peer_proto_depIdxs = []int32{
 	8,  // 24: heptad.v1.PeerMessage.new_view:type_name -> heptad.v1.NewView
 	9,  // 25: heptad.v1.PeerMessage.equivocation:type_name -> heptad.v1.Equivocation
 	11, // 26: heptad.v1.PeerMessage.forward:type_name -> heptad.v1.Forward
-	13, // 27: heptad.v1.PeerMessage.block_request:type_name -> heptad.v1.BlockRequest
-	16, // 28: heptad.v1.PeerMessage.log_request:type_name -> heptad.v1.LogRequest
-	17, // 29: heptad.v1.PeerMessage.log_response:type_name -> heptad.v1.LogResponse
-	12, // 30: heptad.v1.PeerMessage.executed_answer:type_name -> heptad.v1.BlockReference
-	18, // 31: heptad.v1.PeerMessage.snapshot_request:type_name -> heptad.v1.SnapshotRequest
-	19, // 32: heptad.v1.PeerMessage.snapshot_response:type_name -> heptad.v1.SnapshotResponse
-	26, // 33: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
-	20, // 34: heptad.v1.PeerMessage.repair_request:type_name -> heptad.v1.RepairRequest
-	21, // 35: heptad.v1.PeerMessage.repair_response:type_name -> heptad.v1.RepairResponse
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	14, // 27: heptad.v1.PeerMessage.block_request:type_name -> heptad.v1.BlockRequest
+	17, // 28: heptad.v1.PeerMessage.log_request:type_name -> heptad.v1.LogRequest
+	18, // 29: heptad.v1.PeerMessage.log_response:type_name -> heptad.v1.LogResponse
+	13, // 30: heptad.v1.PeerMessage.executed_answer:type_name -> heptad.v1.BlockReference
+	19, // 31: heptad.v1.PeerMessage.snapshot_request:type_name -> heptad.v1.SnapshotRequest
+	20, // 32: heptad.v1.PeerMessage.snapshot_response:type_name -> heptad.v1.SnapshotResponse
+	12, // 33: heptad.v1.PeerMessage.body_request:type_name -> heptad.v1.BodyRequest
+	27, // 34: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
+	21, // 35: heptad.v1.PeerMessage.repair_request:type_name -> heptad.v1.RepairRequest
+	22, // 36: heptad.v1.PeerMessage.repair_response:type_name -> heptad.v1.RepairResponse
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_peer_proto_init() }
@@ -2240,7 +2316,7 @@ func file_heptad_v1_peer_proto_init() {
 	}
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
-	file_heptad_v1_peer_proto_msgTypes[21].OneofWrappers = []any{
+	file_heptad_v1_peer_proto_msgTypes[22].OneofWrappers = []any{
 		(*PeerMessage_Binding)(nil),
 		(*PeerMessage_BindingLapsed)(nil),
 		(*PeerMessage_Status)(nil),
@@ -2260,6 +2336,7 @@ func file_heptad_v1_peer_proto_init() {
 		(*PeerMessage_ExecutedAnswer)(nil),
 		(*PeerMessage_SnapshotRequest)(nil),
 		(*PeerMessage_SnapshotResponse)(nil),
+		(*PeerMessage_BodyRequest)(nil),
 		(*PeerMessage_NextMemberList)(nil),
 		(*PeerMessage_RepairRequest)(nil),
 		(*PeerMessage_RepairResponse)(nil),
@@ -2270,7 +2347,7 @@ func file_heptad_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_peer_proto_rawDesc), len(file_heptad_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -84,7 +85,7 @@ func checkRetainedFrame(message *PeerMessage, frameBytes int) error {
 		payloads = [][]byte{body.Proposal.GetBlock()}
 		limit += min(len(body.Proposal.GetVote().GetSignature()), MaxMemberSignatureBytes)
 	case *PeerMessage_Forward:
-		payloads = body.Forward.GetRequests()
+		payloads = slices.Concat(body.Forward.GetRequests(), body.Forward.GetDigests())
 	case *PeerMessage_LogResponse:
 		if payloads, limit = body.LogResponse.GetBlocks(), maxControlMessageBytes; len(payloads) > MaxLogResponseBlockCount {
 			return fmt.Errorf("%d blocks, limit %d", len(payloads), MaxLogResponseBlockCount)

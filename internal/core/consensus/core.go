@@ -145,6 +145,8 @@ type Message struct {
 	*wire.PeerMessage
 	Blocks   []*operation.Block
 	Requests []*operation.Request
+	// RequestDigests are those of a Forward or a BodyRequest.
+	RequestDigests []wire.Digest
 	// CompactBlock replaces Blocks in a compact proposal.
 	CompactBlock *operation.CompactBlock
 	// VerificationTime is how long this replica took to decode and verify the message, if measured.
@@ -170,7 +172,9 @@ func (c *Core) HandleMessage(member int, message Message) {
 	case *wire.PeerMessage_Equivocation:
 		c.handleEquivocation(member, body.Equivocation)
 	case *wire.PeerMessage_Forward:
-		c.handleForward(member, body.Forward.GetCommittedSequence(), message.Requests)
+		c.handleForward(member, body.Forward.GetCommittedSequence(), message)
+	case *wire.PeerMessage_BodyRequest:
+		c.handleBodyRequest(member, message.RequestDigests)
 	case *wire.PeerMessage_BlockResponse:
 		c.handleFetchedBlock(member, message.Blocks[0])
 	}

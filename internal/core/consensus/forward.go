@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,10 @@ const (
 	// A backup forwards no further request while maxForwardedCost is unproposed. So forwarding adds
 	// little to an overloaded primary's work, and the primary can serve all of it promptly.
 	maxForwardedCost = operation.FullBlockCost / 2
+	// The primary's copy of a large request may arrive one base timeout later for each queued backlogCostPerTimeout.
+	// maxArrivalSkew bounds that wait, which a Byzantine primary gains too.
+	backlogCostPerTimeout = 320 << 10
+	maxArrivalSkew        = 2 * time.Second
 
 	forwardScanInterval = 5 * time.Millisecond
 )
@@ -48,13 +53,34 @@ func (c *Core) EnqueueReplicaCommand(member int, request *operation.Request) {
 
 // handleForward queues forwarded requests without an admission check: the backup times them, so
 // the primary must order them even if its own state would refuse them.
-func (c *Core) handleForward(member int, committedSequence uint64, requests []*operation.Request) {
+func (c *Core) handleForward(member int, committedSequence uint64, message Message) {
 	if !c.isPrimary() || !c.IsCounted(member) {
 		return
 	}
-	for _, request := range requests {
+	for _, request := range message.Requests {
 		c.queue.addForwarded(member, request, committedSequence, c.Clock.Now)
 	}
+	missing := &wire.BodyRequest{}
+	for _, digest := range message.RequestDigests {
+		if entry := c.queue.entries[digest]; entry != nil {
+			c.queue.addForwarded(member, entry.request, committedSequence, c.Clock.Now)
+		} else if c.queue.isMissing(digest, committedSequence) {
+			missing.Digests = append(missing.Digests, digest[:])
+		}
+	}
+	if len(missing.Digests) > 0 {
+		c.Outbox.Send(member, &wire.PeerMessage{Body: &wire.PeerMessage_BodyRequest{BodyRequest: missing}})
+	}
+}
+
+// hasRoomForForward applies maxForwardedCost to all forwards but the most expensive one. A correct backup exceeds it
+// only with its last, but a digest can overtake the body of an earlier request.
+func (s *queueSource) hasRoomForForward(cost int) bool {
+	if s.waitingCost < maxForwardedCost {
+		return true
+	}
+	excessCost := s.waitingCost + cost - maxForwardedCost
+	return slices.ContainsFunc(s.slots, func(slot *queueSlot) bool { return slot.entry.cost > excessCost })
 }
 
 // forwardRequests passes the requests that stay unproposed to the primary, and times them (V5).
@@ -94,19 +120,76 @@ func (c *Core) forwardRequests() {
 				break
 			}
 			// A recent request can precede an older, larger one, and must not keep that one from being timed.
-			if entry.sendTime.IsZero() && ticks-entry.waitStart >= pacemaker.ForwardTicks && !entry.arrivalTime.After(latestArrivalTime) {
+			hasWaited := ticks-entry.waitStart >= pacemaker.ForwardTicks && !entry.arrivalTime.After(latestArrivalTime)
+			if entry.sendTime.IsZero() && hasWaited && (!entry.wasBodyRequested || !c.mayBeInTransit(entry)) {
 				entry.forwardStart, forwarder.nextSource, cost = ticks, index+1, cost+entry.cost
+				entry.hasSentBody = false
 				forwarder.entries, due = append(forwarder.entries, entry), append(due, entry)
 			}
 		}
 	}
+	for _, entry := range due {
+		entry.isBodyOffered = entry.getLargeBytes() > 0
+	}
+	c.sendForwards(due)
+}
+
+// mayBeInTransit reports a large request whose copy may still be on its way to the primary, interleaved with the other
+// queued requests. The body would cross the link again, and be proposed before the other backups have it (O10).
+func (c *Core) mayBeInTransit(entry *queueEntry) bool {
+	backlogCost := max(c.queue.cost, entry.arrivalQueueCost)
+	backlogTime := c.GetBaseTimeout() / backlogCostPerTimeout * time.Duration(backlogCost)
+	arrivalSkew := min(backlogTime, computeTransferTime(entry.getLargeBytes()), maxArrivalSkew)
+	return c.Clock.Now.Sub(entry.arrivalTime) < arrivalSkew
+}
+
+// sendForwards sends only the digest of each entry with isBodyOffered. The primary usually has the request from a
+// gateway, and a copy from every backup would saturate its link during a bulk load.
+func (c *Core) sendForwards(due []*queueEntry) {
 	for entries := range slices.Chunk(due, MaxForwardRequestCount) {
 		forward := &wire.Forward{CommittedSequence: c.executedSequence}
 		for _, entry := range entries {
-			entry.sendTime, entry.waitStart = c.Clock.Now, ticks
-			forward.Requests = append(forward.Requests, entry.request.Encoded)
+			entry.sendTime, entry.waitStart = c.Clock.Now, c.pacemaker.GetTicks()
+			if entry.isBodyOffered {
+				forward.Digests = append(forward.Digests, entry.request.Digest[:])
+			} else {
+				forward.Requests = append(forward.Requests, entry.request.Encoded)
+			}
 		}
 		c.recordForwardedBytes(forward.SizeVT())
 		c.Outbox.Send(c.getPrimary(), &wire.PeerMessage{Body: &wire.PeerMessage_Forward{Forward: forward}})
+	}
+}
+
+// handleBodyRequest sends a body once for each forward of its digest, so a Byzantine primary causes no more traffic
+// than whole forwards would.
+func (c *Core) handleBodyRequest(member int, digests []wire.Digest) {
+	if member != c.getPrimary() {
+		return
+	}
+	var due []*queueEntry
+	ticks := c.advancePacemaker()
+	for _, digest := range digests {
+		entry := c.queue.entries[digest]
+		if entry == nil || !entry.isBodyOffered || entry.sendTime.IsZero() || !entry.isWaiting() {
+			continue
+		}
+		entry.wasBodyRequested = true
+		if !entry.hasSentBody && c.mayBeInTransit(entry) {
+			entry.sendTime = time.Time{} // forwardRequests starts again if the request stays unproposed.
+			continue
+		}
+		// The exchange must not count against a primary that a client has skipped.
+		if !entry.hasSentBody {
+			entry.forwardStart = min(ticks, entry.forwardStart+pacemaker.MaxBodyRequestTicks)
+		}
+		entry.isBodyOffered, entry.hasSentBody = false, true
+		due = append(due, entry)
+	}
+	if len(due) > 0 {
+		slices.SortStableFunc(c.monitor.forwarder.entries, func(first, second *queueEntry) int {
+			return cmp.Compare(first.forwardStart, second.forwardStart)
+		})
+		c.sendForwards(due)
 	}
 }

@@ -1,7 +1,6 @@
 package consensus_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -9,20 +8,73 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// The primary proposes each small write when the next one has arrived, so a recent write always precedes
-// the large one in its company's queue.
-func TestV5RecentWritesDoNotHideAnIgnoredRequest(t *testing.T) {
+const largeRequestBytes = 100 << 10
+
+func (f *fixture) sendBodyRequest(member int, digests ...wire.Digest) {
+	message := &wire.PeerMessage{Body: &wire.PeerMessage_BodyRequest{}}
+	f.core.HandleMessage(member, consensus.Message{PeerMessage: message, RequestDigests: digests})
+}
+
+func (f *fixture) sendForward(member int, requests []*operation.Request, digests ...wire.Digest) {
+	message := &wire.PeerMessage{Body: &wire.PeerMessage_Forward{}}
+	f.core.HandleMessage(member, consensus.Message{PeerMessage: message, Requests: requests, RequestDigests: digests})
+}
+
+// countForwards returns the numbers of forwarded digests and bodies.
+func (f *fixture) countForwards() (counts [2]int) {
+	for _, envelope := range f.outbox.Messages {
+		counts[0] += len(envelope.Message.GetForward().GetDigests())
+		counts[1] += len(envelope.Message.GetForward().GetRequests())
+	}
+	return counts
+}
+
+func TestV5OnlyThePrimaryGetsOneBodyPerForwardedDigest(t *testing.T) {
 	f := newFixtureWithTip(t)
-	require.True(t, f.core.EnqueueRequest(buildWorkload(2, "ignored"), 0, f.buildRequest(256<<10)))
-	var waiting []*operation.Request
-	f.runPrimary(time.Second, 10*time.Millisecond, func() []*operation.Request {
-		proposed := waiting
-		waiting = []*operation.Request{f.buildPuts(1)}
-		require.True(t, f.core.EnqueueRequest(buildWorkload(2, fmt.Sprint(f.requestCount)), 0, waiting[0]))
-		return proposed
-	})
-	require.True(t, f.hasForwarded(), "V5 violated: a request was not forwarded within ten timeouts")
-	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
+	request := f.buildRequest(largeRequestBytes)
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, request))
+	f.sendBodyRequest(0, request.Digest)
+	for startTime := f.clock.Now; !f.hasForwarded() && f.clock.Now.Sub(startTime) < time.Second; {
+		f.advanceClock(5 * time.Millisecond)
+	}
+	f.sendBodyRequest(1, request.Digest)
+	require.Equal(t, [2]int{1, 0}, f.countForwards())
+	f.sendBodyRequest(0, request.Digest, request.Digest, wire.Digest{1})
+	f.sendBodyRequest(0, request.Digest)
+	require.Equal(t, [2]int{1, 1}, f.countForwards())
+}
+
+func TestV5PrimaryThatKeepsRequestingBodiesIsSuspected(t *testing.T) {
+	for requestCount, maxDelay := range map[int]time.Duration{1: 600 * time.Millisecond, 30: 3500 * time.Millisecond} {
+		f := newFixtureWithTip(t)
+		var digests []wire.Digest
+		for range requestCount {
+			request := f.buildRequest(3 * largeRequestBytes)
+			require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, request))
+			digests = append(digests, request.Digest)
+		}
+		f.runPrimary(maxDelay, 30*time.Millisecond, func() []*operation.Request {
+			f.sendBodyRequest(0, digests...)
+			return nil
+		})
+		require.Positive(t, f.countForwards()[1])
+		f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
+	}
+}
+
+func TestV5PrimaryRequestsOnlyMissingBodiesAndAcceptsThemAfterLaterDigests(t *testing.T) {
+	f := newFixtureWithTip(t)
+	f.becomePrimary()
+	missing, queued := f.buildRequest(largeRequestBytes), f.buildRequest(3*largeRequestBytes)
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, queued))
+	f.sendForward(1, nil, missing.Digest, queued.Digest)
+	sent := f.findSentMessage(func(message *wire.PeerMessage) bool { return message.GetBodyRequest() != nil })
+	require.Equal(t, [][]byte{missing.Digest[:]}, sent.GetBodyRequest().GetDigests())
+	f.sendForward(1, []*operation.Request{missing})
+	require.Equal(t, 2, f.core.GetQueuedRequestCount())
+	f.sendForward(1, []*operation.Request{f.buildRequest(2 * largeRequestBytes)})
+	require.Equal(t, 2, f.core.GetQueuedRequestCount(), "no correct backup forwards that much")
 }

@@ -86,6 +86,10 @@ type queueEntry struct {
 	waitStart, forwardStart pacemaker.Ticks
 	// sendTime is zero unless the entry was forwarded in this view.
 	sendTime time.Time
+	// isBodyOffered reports that the latest forward held only the digest. hasSentBody refers to this view.
+	isBodyOffered, hasSentBody bool
+	// wasBodyRequested reports that a primary has lacked the request.
+	wasBodyRequested bool
 }
 
 func (e *queueEntry) isWaiting() bool { return len(e.slots) > 0 }
@@ -141,25 +145,33 @@ func (q *requestQueue) admit(source *queueSource, identity string, gatewayCompan
 	return true
 }
 
-// addForwarded skips a request only if the sender has yet to see its commit. If the sender has
-// passed that commit and still times the request, it is ordered again, as a no-op (W2).
+// isMissing reports whether a forwarded request needs a new entry. It needs none if the sender has yet to see its
+// commit. If the sender has passed that commit and still times the request, it is ordered again, as a no-op (W2).
+func (q *requestQueue) isMissing(digest wire.Digest, senderSequence uint64) bool {
+	return q.entries[digest] == nil && q.getCommittedSequence(digest) <= senderSequence
+}
+
+// addForwarded makes request wait among the forwards of member.
 func (q *requestQueue) addForwarded(member int, request *operation.Request, senderSequence uint64, now time.Time) {
 	source := q.getSource(forwardedWrites, member)
 	if request.IsMembershipCommand() {
 		source = q.getSource(forwardedCommands, member)
 	}
-	if source.waitingCost >= maxForwardedCost {
-		return
-	}
-	switch entry := q.entries[request.Digest]; {
-	case entry == nil && q.getCommittedSequence(request.Digest) <= senderSequence:
+	entry, isMissing := q.entries[request.Digest], q.isMissing(request.Digest, senderSequence)
+	isOfSource := func(slot *queueSlot) bool { return slot.source == source }
+	if isMissing {
 		entry = &queueEntry{request: request, cost: request.ComputeCost(), gatewayCompany: member}
 		entry.isLight = entry.cost <= maxLightCost
-		q.add(entry)
-		source.startWaiting(entry).forwardTime = now
-	case entry != nil && entry.isWaiting() && !slices.ContainsFunc(entry.slots, func(slot *queueSlot) bool { return slot.source == source }):
-		source.startWaiting(entry).forwardTime = now
+	} else if entry == nil || !entry.isWaiting() || slices.ContainsFunc(entry.slots, isOfSource) {
+		return
 	}
+	if !source.hasRoomForForward(entry.cost) {
+		return
+	}
+	if isMissing {
+		q.add(entry)
+	}
+	source.startWaiting(entry).forwardTime = now
 }
 
 // hasForwardBefore reports whether a write that a backup forwarded before cutoffTime is still waiting.

@@ -97,6 +97,8 @@ func FuzzPeerMessages(fuzz *testing.F) {
 		{Body: &wire.PeerMessage_NewView{NewView: &wire.NewView{ViewChanges: []*wire.Vote{prepare}, Tip: commit, PrimarySignature: prepare.Signature}}},
 		{Body: &wire.PeerMessage_Equivocation{Equivocation: &wire.Equivocation{First: prepare, Second: prepare}}},
 		{Body: &wire.PeerMessage_Forward{Forward: &wire.Forward{Requests: [][]byte{block.Requests[0].Encoded}}}},
+		{Body: &wire.PeerMessage_Forward{Forward: &wire.Forward{Digests: [][]byte{block.Digest[:]}}}},
+		{Body: &wire.PeerMessage_BodyRequest{BodyRequest: &wire.BodyRequest{Digests: [][]byte{block.Digest[:]}}}},
 		{Body: &wire.PeerMessage_OwnRequest{OwnRequest: block.Requests[0].Encoded}},
 		{Body: &wire.PeerMessage_BlockRequest{BlockRequest: &wire.BlockRequest{Sequence: 1, Digest: block.Digest[:], AncestorCount: 1}}},
 		{Body: &wire.PeerMessage_BlockResponse{BlockResponse: block.Encoded}},

@@ -54,11 +54,30 @@ func (n *Node) decodeBodies(message *consensus.Message) error {
 			message.Blocks = append(message.Blocks, block)
 		}
 	case *wire.PeerMessage_Forward:
+		if err := decodeRequestDigests(message, body.Forward.GetDigests()); err != nil {
+			return err
+		}
 		return n.decodePeerRequests(message, body.Forward.GetRequests())
+	case *wire.PeerMessage_BodyRequest:
+		return decodeRequestDigests(message, body.BodyRequest.GetDigests())
 	case *wire.PeerMessage_OwnRequest:
 		return n.decodePeerRequests(message, [][]byte{body.OwnRequest})
 	case *wire.PeerMessage_Status:
 		return checkStatus(body.Status)
+	}
+	return nil
+}
+
+func decodeRequestDigests(message *consensus.Message, encodedDigests [][]byte) error {
+	if len(encodedDigests) > consensus.MaxForwardRequestCount {
+		return fmt.Errorf("%d request digests, limit %d", len(encodedDigests), consensus.MaxForwardRequestCount)
+	}
+	for _, encoded := range encodedDigests {
+		digest, err := wire.ParseDigest(encoded)
+		if err != nil {
+			return err
+		}
+		message.RequestDigests = append(message.RequestDigests, digest)
 	}
 	return nil
 }

@@ -15,6 +15,8 @@ const (
 	ForwardTicks = timeoutTicks / 5
 	lateTicks    = timeoutTicks * 2 / 5
 	maxLateTicks = timeoutTicks - ForwardTicks - lateTicks
+	// MaxBodyRequestTicks bounds the extension for a primary that asks for the body of a forwarded digest.
+	MaxBodyRequestTicks = lateTicks
 	// latenessDecay is how many times more slowly lateness is forgotten than it accrues.
 	latenessDecay = 24
 	// slowCommitTicks is how long a block waits for votes, beyond two round trips, before the quorum counts as slow.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // Every replica has each request from a gateway, so the primary needs no body from a backup.
@@ -27,5 +26,19 @@ func TestBacklogOfLargeWritesIsNotForwardedWhole(t *testing.T) {
 	}))
 	receivedBytes := primary.receivedBytes - initialBytes
 	t.Logf("received_bytes=%d view_notice_count=%d", receivedBytes, len(s.GetNotices(node.NoticeViewEntered)))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, receivedBytes, 2*valueBytes) })
+	require.Less(t, receivedBytes, 2*valueBytes)
+}
+
+func TestV5LargeWritesThatSkipThePrimaryCauseNoSuspicion(t *testing.T) {
+	const writeCount = 12
+	s := startClusterOnSlowLinks(t, 4)
+	s.options.ValuePaddingBytes = 40 << 10
+	s.BlockClients(0)
+	requestedBodyCount := 0
+	observeMessages(s, func(packet Packet) { requestedBodyCount += len(packet.Message.GetBodyRequest().GetDigests()) })
+	for range writeCount {
+		requireSavedPut(t, s, 0)
+	}
+	require.GreaterOrEqual(t, requestedBodyCount, writeCount)
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
 }

@@ -17,7 +17,7 @@ func TestV5OverloadedPrimaryIsNotSuspected(t *testing.T) {
 	options.ValuePaddingBytes, options.LaneLatencies[node.ExecutionLane] = 250<<10, 60*time.Millisecond
 	s := startClusterWithOptions(t, options)
 	forwardCount := 0
-	observeMessages(s, func(packet Packet) { forwardCount += len(packet.Message.GetForward().GetRequests()) })
+	observeMessages(s, func(packet Packet) { forwardCount += len(packet.Message.GetForward().GetDigests()) })
 	// About 60 MiB/s are offered to replicas that execute about 15 MiB/s.
 	var writes []*Write
 	for range 110 {
