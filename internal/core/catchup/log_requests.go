@@ -100,7 +100,8 @@ func (f *Fetcher) requestRanges(head, target uint64) {
 	}
 	if target-head <= smallLagBlockCount && !log.hasBacklog {
 		mayVotesArrive := !log.hasRequested && !log.isFirstLag
-		if mayVotesArrive && (!f.Clock.IsDue(log.lagStartTime.Add(smallLagDelay)) || f.Core.IsReceivingProposal()) {
+		fetchTime := log.lagStartTime.Add(smallLagDelay + f.Core.GetLateVoteDelay())
+		if mayVotesArrive && (!f.Clock.IsDue(fetchTime) || f.Core.IsReceivingProposal()) {
 			return
 		}
 		target = min(target, log.lagSequence)

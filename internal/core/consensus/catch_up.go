@@ -1,6 +1,10 @@
 package consensus
 
-import "github.com/rivenmoor/heptad/internal/wire"
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
 
 // ListDecidedSequences returns the blocks above the head whose body and quorum of COMMITs the replica holds. Each
 // is committed as soon as its parent is, so no catch-up needs to fetch it.
@@ -11,6 +15,15 @@ func (c *Core) ListDecidedSequences() (sequences []uint64) {
 		}
 	}
 	return sequences
+}
+
+// GetLateVoteDelay returns how much longer a replica that lags should wait for votes before it fetches the log. That
+// is a quorum's round trip if it has prepared blocks during a bulk load, because the log would repeat their bodies.
+func (c *Core) GetLateVoteDelay() time.Duration {
+	if !c.isAwaitingCommit() || c.queue.largeRequestBytes == 0 {
+		return 0
+	}
+	return c.pacemaker.Total
 }
 
 // CountMembers returns how many of GetCountedStatuses match.

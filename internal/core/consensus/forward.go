@@ -20,7 +20,7 @@ const (
 	maxForwardedCost = operation.FullBlockCost / 2
 	// The primary's copy of a large request may arrive one base timeout later for each queued backlogCostPerTimeout.
 	// maxArrivalSkew bounds that wait, which a Byzantine primary gains too.
-	backlogCostPerTimeout = 320 << 10
+	backlogCostPerTimeout = 256 << 10
 	maxArrivalSkew        = 2 * time.Second
 
 	forwardScanInterval = 5 * time.Millisecond

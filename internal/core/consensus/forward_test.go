@@ -37,14 +37,15 @@ func TestV5OnlyThePrimaryGetsOneBodyPerForwardedDigest(t *testing.T) {
 	request := f.buildRequest(largeRequestBytes)
 	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, request))
 	f.sendBodyRequest(0, request.Digest)
-	for startTime := f.clock.Now; !f.hasForwarded() && f.clock.Now.Sub(startTime) < time.Second; {
-		f.advanceClock(5 * time.Millisecond)
-	}
+	f.advanceClock(30 * time.Millisecond)
+	f.sendBodyRequest(0, request.Digest)
+	require.Equal(t, [2]int{1, 0}, f.countForwards(), "the gateway's copy may still arrive")
+	f.advanceClock(20 * time.Millisecond)
 	f.sendBodyRequest(1, request.Digest)
-	require.Equal(t, [2]int{1, 0}, f.countForwards())
+	require.Equal(t, [2]int{2, 0}, f.countForwards())
 	f.sendBodyRequest(0, request.Digest, request.Digest, wire.Digest{1})
 	f.sendBodyRequest(0, request.Digest)
-	require.Equal(t, [2]int{1, 1}, f.countForwards())
+	require.Equal(t, [2]int{2, 1}, f.countForwards())
 }
 
 func TestV5PrimaryThatKeepsRequestingBodiesIsSuspected(t *testing.T) {

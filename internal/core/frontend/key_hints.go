@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -51,8 +52,8 @@ func cutNamespace(name string) string {
 
 // recordRead takes an authorized query whose result goes to reader.
 func (h *keyHints) recordRead(reader *Connection, query *wire.Query) {
-	name := query.GetGet().GetKey() + query.GetDataKeyStatus().GetKey() + query.GetNamespace().GetNamespace()
-	namespace := cutNamespace(name)
+	status := query.GetDataKeyStatus()
+	namespace := cutNamespace(cmp.Or(query.GetGet().GetKey(), status.GetKey(), status.GetNamespace()))
 	if namespace == "" {
 		return
 	}

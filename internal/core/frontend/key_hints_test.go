@@ -52,8 +52,10 @@ func TestHintedNamespacesAreBoundedAndEndWithTheConnection(t *testing.T) {
 
 func TestS5PrefetchOfANamespaceAwaitsHints(t *testing.T) {
 	f := newFixture(t)
-	reader, query := f.connectClient(f.enrollReader("reader")), &wire.NamespaceQuery{Namespace: testNamespace}
-	frame := reader.buildFrame(&wire.Query{Kind: &wire.Query_Namespace{Namespace: query}})
+	reader, query := f.connectClient(f.enrollReader("reader")), &wire.DataKeyStatusQuery{Namespace: testNamespace}
+	read := buildGet()
+	read.Query = &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: query}}
+	frame := reader.buildFrame(read)
 	frame.IncludesResults = true
 	reader.exchangeFrame(frame)
 	require.Len(t, f.server.keyHints.takeReaders(testNamespace), 1)
