@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,10 @@ import (
 
 // hedgeDelay is how long a call waits for a silent issuer before it also goes to the next one.
 const hedgeDelay = 250 * time.Millisecond
+
+// BusyNoticeDelay is when an issuer that the cluster answers sends its first pending notice. The call then waits for
+// stallTimeout more, because a handshake and a read at the next issuer would multiply the load of a burst.
+const BusyNoticeDelay = hedgeDelay / 2
 
 // fallbackLifetime is how long calls avoid an issuer that has failed or was slow.
 const fallbackLifetime = time.Minute
@@ -70,6 +75,8 @@ type pendingCall struct {
 	isDenialLocal bool
 	// onQueued is set by each endpoint, and called for each of its queue notices.
 	onQueued func()
+	// onPending, if not nil, is called for each pending notice.
+	onPending func()
 }
 
 // endpointAnswer is the outcome of a call at one issuer.
@@ -149,9 +156,10 @@ func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.I
 	for startedCount, answerCount := 0, 0; answerCount < endpointCount; {
 		var hedgeTimeout <-chan time.Time
 		if startedCount < endpointCount {
+			hedge := time.NewTimer(hedgeDelay)
+			hedgeTimeout, call.onPending = hedge.C, sync.OnceFunc(func() { hedge.Reset(stallTimeout) })
 			c.startCall(ctx, (firstIndex+startedCount)%endpointCount, call, answers)
 			startedCount++
-			hedgeTimeout = time.After(hedgeDelay)
 		}
 		select {
 		case <-hedgeTimeout:

@@ -199,6 +199,9 @@ func (e *endpoint) exchangeMessages(
 	for err == nil && response.IsPending {
 		stall.restart()
 		response, err = active.receiveResponse()
+		if response.GetIsPending() && call.onPending != nil {
+			call.onPending()
+		}
 	}
 	if !stopAbort() {
 		return nil, ctx.Err()

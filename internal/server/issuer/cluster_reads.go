@@ -71,6 +71,7 @@ func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query 
 	if err != nil {
 		return nil, fmt.Errorf("%w: read from the cluster: %w", issuerapi.ErrUnavailable, err)
 	}
+	c.answeredReadCount.Add(1)
 	switch result.GetCode() {
 	case wire.Code_CODE_OK:
 		return result, nil

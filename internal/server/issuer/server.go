@@ -104,7 +104,7 @@ func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, s
 		if !timeout.Stop() {
 			return
 		}
-		stopNotices := startPendingNotices(connection)
+		stopNotices := s.startPendingNotices(connection)
 		if !isReserved && s.waitForProcessor(ctx, socket.RemoteAddr()) != nil {
 			stopNotices()
 			return
@@ -156,12 +156,15 @@ func receiveRequests(ctx context.Context, connection *transport.Conn, cancel con
 }
 
 // startPendingNotices keeps a caller from repeating a slow call. No notice follows the return of stop.
-func startPendingNotices(connection *transport.Conn) (stop func()) {
-	stopped := make(chan struct{})
+func (s *service) startPendingNotices(connection *transport.Conn) (stop func()) {
+	stopped, initialReadCount := make(chan struct{}), s.answeredReadCount.Load()
 	go func() {
-		for {
+		for delay := issuerapi.BusyNoticeDelay; ; delay = issuerapi.PendingNoticeInterval {
 			select {
-			case <-time.After(issuerapi.PendingNoticeInterval):
+			case <-time.After(delay):
+				if delay == issuerapi.BusyNoticeDelay && s.answeredReadCount.Load() == initialReadCount {
+					continue // Another issuer may reach the cluster.
+				}
 				_ = connection.Send(&wire.IssuerResponse{IsPending: true}) // The reader detects a failed connection.
 			case <-stopped:
 				return
