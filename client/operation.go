@@ -111,6 +111,12 @@ func (o Operation) WithImportID(importID uint64) Operation {
 	return o
 }
 
+// WithoutPruning returns a copy of a put that ignores the key's MaxVersions, which the next put applies again.
+func (o Operation) WithoutPruning() Operation {
+	o.keepsVersions = true
+	return o
+}
+
 func (o *Operation) validate() error {
 	switch {
 	case len(o.value) > MaxValueBytes:
@@ -119,6 +125,8 @@ func (o *Operation) validate() error {
 		return errors.New("version=0, expected at least 1")
 	case o.importID != 0 && o.kind != kindPut && o.kind != kindDelete && o.kind != kindUndelete && o.kind != kindUpdateMetadata:
 		return errors.New("only a put, a delete, an undelete or a metadata update can have an import ID")
+	case o.keepsVersions && o.kind != kindPut:
+		return errors.New("only a put can omit pruning")
 	case o.hasDefaultExpiry && o.kind != kindPut && o.kind != kindUndelete:
 		return errors.New("only a put or an undelete can have a default expiry time")
 	case o.update != nil && o.expiryTime.IsZero():

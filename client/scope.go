@@ -186,8 +186,7 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 
 // buildEqualPut returns a put of the current value that keeps its expiry and prunes no version.
 func buildEqualPut(current GetResult) Operation {
-	put := NewPut(current.Key, current.Value).WithExpectedVersion(current.CurrentVersion)
-	put.keepsVersions = true
+	put := NewPut(current.Key, current.Value).WithExpectedVersion(current.CurrentVersion).WithoutPruning()
 	if !current.ExplicitExpiry.IsZero() {
 		return put.WithExpiry(current.ExplicitExpiry)
 	}

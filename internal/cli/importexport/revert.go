@@ -47,7 +47,8 @@ func planPut(current client.GetResult, earlier client.Secret) keyChange {
 	if hasValue && bytes.Equal(current.Value, earlier.Value) && current.ExplicitExpiry.Equal(earlier.ExplicitExpiry) {
 		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}
 	}
-	put := client.NewPut(current.Key, earlier.Value).WithExpiry(earlier.ExplicitExpiry)
+	// A repeated rollback needs the earlier version.
+	put := client.NewPut(current.Key, earlier.Value).WithExpiry(earlier.ExplicitExpiry).WithoutPruning()
 	change := keyChange{
 		Outcome:    Outcome{Action: ActionCreate, VersionCount: 1},
 		operations: []client.Operation{put.WithExpectedVersion(current.CurrentVersion)}, // The key may have cas_required.

@@ -105,7 +105,9 @@ func (f *fixture) testRollbackToTime(t *testing.T) {
 		expected[name] = "wrong"
 		f.putValue(t, prefix+name, "wrong")
 	}
-	f.commitOperations(t, client.NewUpdateMetadata(prefix+"changed", client.MetadataUpdate{CASRequired: new(true)}))
+	f.commitOperations(t, client.NewUpdateMetadata(prefix+"changed", client.MetadataUpdate{
+		CASRequired: new(true), MaxVersions: new(uint32(2)),
+	}))
 	rollBackKeys := func(expectedStatus int, arguments ...string) string {
 		return f.requireStatus(t, expectedStatus, append([]string{"kv", "rollback", "--at", secret.CreatedAt.Format(time.RFC3339Nano)}, arguments...)...)
 	}
@@ -115,6 +117,7 @@ func (f *fixture) testRollbackToTime(t *testing.T) {
 	require.Contains(t, output, "skip "+prefix+"pruned: its oldest retained version, 3,")
 	f.requireValues(t, prefix, expected)
 	rollBackKeys(0, prefix+"changed")
+	require.Contains(t, rollBackKeys(0, prefix+"changed"), "1 unchanged")
 	expected["changed"] = "right"
 	f.requireValues(t, prefix, expected)
 	require.Contains(t, rollBackKeys(1, prefix), "keep "+prefix+"expired: its earlier value expired at ")
