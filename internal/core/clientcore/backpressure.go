@@ -12,6 +12,8 @@ import (
 const (
 	// targetQueueDelay is how long frames may wait for the replicas' workers before hosts shorten them.
 	targetQueueDelay = 100 * time.Millisecond
+	// Replicas with spare CPU time report less than minQueueDelay.
+	minQueueDelay = 3 * time.Millisecond
 	// A frame costs as much as several operations, so frames below minFrameLimit would lower the throughput and not the delay.
 	minFrameLimit = 4
 	// A lane is overloaded while its arrivals have exceeded its completions by a quarter in each of the last
@@ -20,6 +22,10 @@ const (
 	loadSampleInterval  = 200 * time.Millisecond
 	// A deferred request is refused once it has used its caller's timeout divided by deferralTimeoutDivisor.
 	deferralTimeoutDivisor = 3
+	// After an overload with refusals, deferred requests wait for resumeDelayFactor times each queueing delay, up to
+	// maxResumeDelay. Otherwise those of a large fleet would together keep the replicas saturated.
+	resumeDelayFactor = 64
+	maxResumeDelay    = 2 * time.Second
 	// maxDeferredCount bounds the deferred requests of a lane, each of which holds its caller's goroutine.
 	maxDeferredCount = 8192
 	// maxDeferredBytes bounds the deferred writes of a lane once its arrivals have been in excess for lastingSampleCount
@@ -42,6 +48,8 @@ type laneLoad struct {
 	balance, excessSampleCount int
 	// sessionBalances count from the start of the overload, and are nil without one.
 	sessionBalances map[*Session]int
+	// deferredSessions have had a request deferred in this overload.
+	deferredSessions map[*Session]bool
 }
 
 func (l *laneLoad) isOverloaded() bool { return l.sessionBalances != nil }
@@ -60,9 +68,10 @@ func (l *laneLoad) recordFrame(now time.Time, operationCount int) {
 	next := laneLoad{sampleTime: now}
 	if l.balance > 0 {
 		next.excessSampleCount, next.sessionBalances = l.excessSampleCount+1, l.sessionBalances
+		next.deferredSessions = l.deferredSessions
 	}
 	if next.excessSampleCount == overloadSampleCount {
-		next.sessionBalances = map[*Session]int{}
+		next.sessionBalances, next.deferredSessions = map[*Session]int{}, map[*Session]bool{}
 	}
 	*l = next
 }
@@ -93,6 +102,11 @@ func (h *Host) recordFrame(current *lane, sendTime time.Time, operationCount int
 	h.budget.recordSuccess()
 	current.load.recordFrame(h.now, operationCount)
 	queueDelay := delays.findCorrectDelay(h.members.GetFaultCount())
+	current.hasQueueDelay = queueDelay >= minQueueDelay
+	resumeTime := h.now.Add(min(resumeDelayFactor*queueDelay, maxResumeDelay))
+	if current.hasQueueDelay && current.isRefusing && resumeTime.After(current.resumeTime) {
+		current.resumeTime = resumeTime
+	}
 	// Replicas that lack CPU time also have queues before their workers, in sockets and in consensus.
 	if queueDelay > 0 && current.load.excessSampleCount > 1 {
 		queueDelay = max(queueDelay, excessDuration)
@@ -102,7 +116,7 @@ func (h *Host) recordFrame(current *lane, sendTime time.Time, operationCount int
 	if queueDelay > targetQueueDelay || scaledLength > current.maxFrameLength {
 		current.maxFrameLength = min(max(scaledLength, minFrameLimit), 2*current.maxFrameLength) // One frame may have met an empty queue by chance.
 	}
-	if queueDelay < congestionDelay/2 && !current.load.isOverloaded() {
+	if queueDelay < congestionDelay/2 && !h.now.Before(current.resumeTime) && !current.load.isOverloaded() {
 		current.resumeDeferred(1 + operationCount - current.queuedCount)
 	}
 }
@@ -126,11 +140,18 @@ func (h *Host) cannotMeetDeadline(o *Operation) bool {
 // shouldDefer reports a late request of a session that overloads its lane.
 // Serving it first would make every later one late too.
 func (h *Host) shouldDefer(o *Operation) bool {
-	return o.lane.load.sessionBalances[o.session] > 0 && !o.wasDeferred && o.hasMissedFrame() && h.now.Sub(o.startTime) > targetQueueDelay
+	current := o.lane
+	if current.load.sessionBalances[o.session] <= 0 || o.wasDeferred || h.now.Sub(o.startTime) <= targetQueueDelay {
+		return false
+	}
+	// A frame of a large fleet is slow at any length. The oldest reads since the last one would take twice as long.
+	exceedsFrame := o.isRefusable && o.read != nil && current.queuedCount > current.maxFrameLength
+	return o.hasMissedFrame() || (exceedsFrame && current.load.deferredSessions[o.session])
 }
 
 func (o *Operation) deferOperation() {
 	o.leaveQueue()
+	o.lane.load.deferredSessions[o.session] = true
 	o.wasDeferred, o.lane.deferred = true, append(o.lane.deferred, o)
 	if o.write != nil {
 		o.deferredBytes = int32(len(o.write.Transaction))
@@ -142,12 +163,18 @@ func (l *lane) takeDeferred() *Operation {
 	oldest := l.deferred[0]
 	l.deferred[0], l.deferred = nil, l.deferred[1:]
 	l.deferredBytes -= int(oldest.deferredBytes)
+	l.isRefusing = l.isRefusing && len(l.deferred) > 0
 	return oldest
 }
 
 func (l *lane) exceedsDeferralLimits() bool {
 	return len(l.deferred) > maxDeferredCount ||
 		(l.deferredBytes > maxDeferredBytes && l.load.excessSampleCount >= lastingSampleCount)
+}
+
+// isResumptionDue takes an idle lane, whose deferred requests no completion would resume.
+func (h *Host) isResumptionDue(current *lane) bool {
+	return len(current.deferred) > 0 && h.isDue(current.resumeTime)
 }
 
 // resumeDeferred queues up to maxCount of the oldest deferred requests again.
@@ -165,6 +192,7 @@ func (h *Host) refuseDeferred(current *lane) {
 		if !oldest.isDone && !current.exceedsDeferralLimits() && (oldest.CallerDeadline.IsZero() || !h.isDue(refusalTime)) {
 			break
 		}
+		current.isRefusing = current.isRefusing || !oldest.isDone
 		h.completeOperation(current.takeDeferred(), ErrOverloaded)
 	}
 }

@@ -93,11 +93,16 @@ type lane struct {
 	outstandingCount, queuedCount, frameCount int
 	isCongested                               bool
 	load                                      laneLoad
+	// hasQueueDelay reports that the last frame has waited for the workers of a correct replica.
+	hasQueueDelay bool
 	// maxFrameLength follows the replicas' queueing delay.
 	maxFrameLength int
 	// deferred holds the requests that wait for the end of an overload, oldest first.
 	deferred      []*Operation
 	deferredBytes int
+	// isRefusing reports a refusal since deferred was last empty. None of them is resumed before resumeTime.
+	isRefusing bool
+	resumeTime time.Time
 	// sendTime is that of the last frame.
 	sendTime time.Time
 	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.
@@ -244,7 +249,7 @@ func (h *Host) dispatchLane(current *lane) {
 	for !current.isBlocked && h.canSendFrame(current) {
 		// A second peek could find the operation abandoned, and leave the frame empty.
 		first := h.peekOperation(current)
-		if first == nil && current.frameCount == 0 { // No completion would resume one.
+		if first == nil && current.frameCount == 0 && h.isResumptionDue(current) {
 			current.resumeDeferred(1)
 			first = h.peekOperation(current)
 		}

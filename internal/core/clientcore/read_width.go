@@ -31,6 +31,9 @@ func (h *Host) selectFirstMembers(frame *readFrame, order []int) (askedCount int
 	if healthyCount < askedCount || !h.canOmitMembers(frame) {
 		return len(order)
 	}
+	if !h.isSmallWideAreaFrame(frame) { // order spreads the hosts over the members, and a late frame asks the others.
+		return askedCount
+	}
 	getRoundTrip := func(member int) time.Duration { return h.links[member].roundTrip }
 	compareDistances := func(first, second int) int { return cmp.Compare(getRoundTrip(first), getRoundTrip(second)) }
 	slices.SortStableFunc(order[1:healthyCount], compareDistances)
@@ -55,7 +58,9 @@ func (h *Host) selectFirstMembers(frame *readFrame, order []int) (askedCount int
 func isMuchLonger(roundTrip, other time.Duration) bool { return roundTrip > other+other/4 }
 
 func (h *Host) canOmitMembers(frame *readFrame) bool {
-	if !h.isSmallWideAreaFrame(frame) {
+	// Near members are all asked, which hides the pause of one, unless they lack the CPU time for that.
+	areMembersBusy := frame.lane.kind != bulkReads && h.lanes[smallReads].hasQueueDelay
+	if !h.isSmallWideAreaFrame(frame) && !areMembersBusy {
 		return false
 	}
 	state := &h.reads

@@ -1,0 +1,69 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// offerCheckedLoad is offerLoad with ten reads per write. As in the client library, a write follows its key check.
+func offerCheckedLoad(t *testing.T, s *Simulation, ratePerSecond int, duration, maxLatency time.Duration,
+) *loadPhase {
+	phase, interval := &loadPhase{}, time.Second/time.Duration(ratePerSecond)
+	for ; time.Duration(phase.offeredCount)*interval < duration; phase.offeredCount++ {
+		sender, startTime, query := drawElement(s.random, s.clients...), s.now, buildGet(0)
+		isWrite := phase.offeredCount%11 == 0
+		if isWrite {
+			query.Kind = &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Key: query.GetGet().Key}}
+		}
+		countIfOnTime := func(count *int) {
+			if s.now-startTime <= maxLatency {
+				*count++
+			}
+		}
+		read := s.newRead(sender, query)
+		read.isUnmodeled = isWrite
+		s.submitRead(read, false)
+		read.core.CallerDeadline = s.GetTime().Add(10 * time.Second)
+		read.onDone = func() {
+			if !isWrite {
+				countIfOnTime(&phase.onTimeReadCount)
+				return
+			}
+			write := s.queueWrite(sender, s.buildTransaction(s.buildPut(1, nil)), nil, longDeadline)
+			write.onDone = func() { countIfOnTime(&phase.onTimeWriteCount) }
+			s.scheduleAfter(0, func() { s.flushClient(sender) })
+		}
+		s.flushClient(sender)
+		require.NoError(t, s.RunFor(interval))
+	}
+	return phase
+}
+
+func TestSurgeOfManyHostsKeepsGoodput(t *testing.T) {
+	t.Parallel()
+	// Each host and each microsecond stand for 20, so this is 1,000 hosts and one core per replica. saturation is the
+	// measured rate of those, divided by 20.
+	const hostCount, saturation = 50, 800
+	options := DefaultOptions(7)
+	options.ClientCount, options.SessionCount, options.CheckpointIntervalBlocks = hostCount, 1, 1024
+	options.NetworkLatency = 250 * time.Microsecond
+	options.CPUCosts = CPUCosts{
+		Message: 1200 * time.Microsecond, Read: 200 * time.Microsecond, Write: 3 * time.Millisecond,
+	}
+	s := startClusterWithOptions(t, options)
+	const normalLatency, surgeSeconds = 100 * time.Millisecond, 2
+	offerCheckedLoad(t, s, saturation/2, time.Second, normalLatency)
+	offerCheckedLoad(t, s, 3*saturation, 3*time.Second, onTimeLatency)
+	surge := offerCheckedLoad(t, s, 3*saturation, surgeSeconds*time.Second, onTimeLatency)
+	offerCheckedLoad(t, s, saturation/2, 2*time.Second, normalLatency)
+	after := offerCheckedLoad(t, s, saturation/2, 2*time.Second, normalLatency)
+	require.NoError(t, s.RunFor(onTimeLatency))
+	t.Logf("surge=%+v after=%+v", surge, after)
+	require.Greater(t, surge.onTimeReadCount, surgeSeconds*saturation*10/11*9/10)
+	require.Greater(t, surge.onTimeWriteCount, surgeSeconds*saturation/11*9/10)
+	require.GreaterOrEqual(t, after.getOnTimeCount(), after.offeredCount*99/100, "the overload outlived the surge")
+}
