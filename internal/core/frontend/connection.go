@@ -19,6 +19,8 @@ const (
 	// maxQueuedFrames is the window that a replica enforces: it reads no further from a connection with
 	// so many frames that wait for a worker.
 	maxQueuedFrames = 16
+	// A watch check counts as watchCheckWeight frames. It does not block the connection, so no read waits for its turn.
+	watchCheckWeight = maxQueuedFrames / 4
 	// maxFailedAuthentications bounds the signature checks that a stranger gets per handshake.
 	maxFailedAuthentications = 16
 	// maxUnqueuedResumptions cost together about as much as the connection's handshake.
@@ -73,6 +75,9 @@ type Connection struct {
 	unqueuedResumptionCount int
 	// pongTime is when the next pong is due, or zero between messages.
 	pongTime time.Time
+
+	// clientMutex keeps a watch check from overlapping later calls of the client.
+	clientMutex sync.Mutex
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
 	mutex    sync.Mutex
@@ -140,7 +145,11 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	}
 	read, write := job.message.GetRead(), job.message.GetWrite()
 	switch byteCount := len(encoded) + pendingOverheadBytes; {
-	case job.refusal != nil || read == nil && write == nil:
+	case job.refusal != nil:
+	case read == nil && write == nil:
+		if job.message.GetWatchCheck() != nil && c.firstIdentity != nil && len(encoded) <= pendingOverheadBytes {
+			job.weight = watchCheckWeight
+		}
 	case c.firstIdentity == nil:
 		job.refusal = ErrNoSession
 	case write != nil && len(encoded) > len(write)+maxWriteEnvelopeBytes:
@@ -180,7 +189,8 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	c.pacing.recordArrival()
 	c.queuedWeight.Add(job.weight)
 	switch flow := c.account.getFlow(class); {
-	case job.weight == maxQueuedFrames || read != nil && read.IsBulk() || len(encoded) > maxInlineBytes:
+	case job.weight == maxQueuedFrames, class == otherRequests,
+		read != nil && read.IsBulk(), len(encoded) > maxInlineBytes:
 		c.server.scheduler.submitJob(job, flow, nil)
 	default:
 		c.server.scheduler.submitJob(job, flow, effects)
@@ -253,7 +263,9 @@ func (j *messageJob) handleBody(effects *Effects) error {
 			return ErrNoSession
 		}
 		previousBytes := c.account.subscriptionBytes.used.Load()
+		c.clientMutex.Lock()
 		err := c.client.HandleRequest(&j.message, effects)
+		c.clientMutex.Unlock()
 		usedBytes := c.account.subscriptionBytes.used.Load()
 		j.isPaced = usedBytes == previousBytes || !c.account.subscriptionChanges.takeChange(usedBytes, effects.Now)
 		return err

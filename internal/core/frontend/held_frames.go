@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-const heldFrameTimeout = time.Second
+const (
+	heldFrameTimeout = time.Second
+	// maxResumedBatchLength frames share one acquisition of the scheduler's mutex.
+	maxResumedBatchLength = 32
+)
 
 type heldFrame struct {
 	job *frameJob
@@ -43,13 +47,21 @@ func (s *Server) HandleReadStateChange(now time.Time) {
 
 func (s *Server) resumeHeldFrames(now time.Time) {
 	executed := s.node.GetExecutedSequence()
+	due := make([]*frameJob, 0, maxResumedBatchLength)
 	s.held.mutex.Lock()
-	defer s.held.mutex.Unlock()
 	s.held.frames = slices.DeleteFunc(s.held.frames, func(held heldFrame) bool {
 		isDue := held.minSequence <= executed || !now.Before(held.expiryTime)
 		if isDue {
-			s.scheduler.submitJob(held.job, held.job.getAdmittedFlow(), nil)
+			due = append(due, held.job)
 		}
 		return isDue
 	})
+	s.held.mutex.Unlock()
+	for batch := range slices.Chunk(due, maxResumedBatchLength) {
+		entries := make([]*jobEntry, 0, maxResumedBatchLength)
+		for _, job := range batch {
+			entries = append(entries, newJobEntry(job, job.getAdmittedFlow()))
+		}
+		s.scheduler.queueJobs(entries...)
+	}
 }

@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/fairqueue"
@@ -53,7 +54,10 @@ type queuedJob struct {
 	tier int
 }
 
-type jobQueue = fairqueue.Flow[queuedJob]
+type (
+	jobQueue = fairqueue.Flow[queuedJob]
+	jobEntry = fairqueue.Entry[queuedJob]
+)
 
 // jobFlow holds the jobs of one class: all of them, a company's or an identity's.
 type jobFlow struct {
@@ -73,9 +77,13 @@ func (f *jobFlow) attachFlow(parent *jobFlow, share fairqueue.Share) {
 // scheduler runs at most WorkerCount jobs at once, and gives each class, company and identity its share
 // of their time. The jobs that wait are data and not runnable goroutines, so consensus never queues behind them.
 type scheduler struct {
-	driver         Driver
-	runsJobsInline bool
-	workerCount    int
+	driver               Driver
+	runsJobsInline       bool
+	workerCount          int
+	companyBudgetDivisor int
+
+	// isBusy is whether a job had to wait at the last release of the mutex. It spares a backlog one acquisition each.
+	isBusy atomic.Bool
 
 	mutex     sync.Mutex
 	root      jobQueue
@@ -92,7 +100,10 @@ type workerLimit struct {
 
 func (s *scheduler) initialize(config Config) {
 	s.driver, s.runsJobsInline, s.idleCount = config.Driver, config.RunsJobsInline, config.WorkerCount
-	s.workerCount = config.WorkerCount
+	s.workerCount, s.companyBudgetDivisor = config.WorkerCount, companyBudgetDivisor
+	if s.workerCount >= minLargeWorkerCount {
+		s.companyBudgetDivisor = largeCompanyBudgetDivisor
+	}
 	allJobs := &jobFlow{}
 	for tier, weight := range tierWeights {
 		allJobs.tiers[tier].Attach(&s.root, fairqueue.Share{Quantum: weight * timeQuantum, MaxDebt: companyShare.MaxDebt})
@@ -144,23 +155,33 @@ func (f *jobFlow) addRunningCount(tier, count int) {
 
 // submitJob runs the job at once if effects is not nil and it need not wait, which saves a hand-off.
 func (s *scheduler) submitJob(submitted job, flow *jobFlow, effects *Effects) {
-	if effects != nil && !effects.IsBusy && s.runsJobsInline && s.tryRunInline(submitted, flow, effects) {
-		return
+	mayRunInline := effects != nil && !effects.IsBusy && s.runsJobsInline && !s.isBusy.Load()
+	if !mayRunInline || !s.tryRunInline(submitted, flow, effects) {
+		s.queueJobs(newJobEntry(submitted, flow))
 	}
-	// An allocation can assist the garbage collector for milliseconds, so it precedes the mutex.
-	entry := &fairqueue.Entry[queuedJob]{Value: queuedJob{job: submitted, flow: flow, tier: regularTier}}
+}
+
+// newJobEntry precedes the scheduler's mutex, because an allocation can assist the garbage collector for milliseconds.
+func newJobEntry(submitted job, flow *jobFlow) *jobEntry {
+	return &jobEntry{Value: queuedJob{job: submitted, flow: flow, tier: regularTier}}
+}
+
+func (s *scheduler) queueJobs(entries ...*jobEntry) {
 	s.mutex.Lock()
-	if flow.tiers[regularTier].IsEmpty() && !flow.tiers[excessTier].IsEmpty() {
-		entry.Value.tier = excessTier
+	for _, entry := range entries {
+		flow := entry.Value.flow
+		if flow.tiers[regularTier].IsEmpty() && !flow.tiers[excessTier].IsEmpty() {
+			entry.Value.tier = excessTier
+		}
+		flow.tiers[entry.Value.tier].PushEntry(entry)
 	}
-	flow.tiers[entry.Value.tier].PushEntry(entry)
-	s.unlockAndStartWorker()
+	s.unlockAndStartWorkers(len(entries))
 }
 
 // tryRunInline runs the job in place of an idle worker, unless there is none or another job waits.
 func (s *scheduler) tryRunInline(submitted job, flow *jobFlow, effects *Effects) (hasRun bool) {
 	s.mutex.Lock()
-	if s.idleCount == 0 || !s.root.IsEmpty() {
+	if s.mustJobWait() {
 		s.mutex.Unlock()
 		return false
 	}
@@ -170,18 +191,24 @@ func (s *scheduler) tryRunInline(submitted job, flow *jobFlow, effects *Effects)
 	s.mutex.Lock()
 	requeueUnfinishedJob(flow, regularTier, effects)
 	s.idleCount++
-	s.unlockAndStartWorker()
+	s.unlockAndStartWorkers(1)
 	return true
 }
 
-// unlockAndStartWorker starts an idle worker if a job waits.
-func (s *scheduler) unlockAndStartWorker() {
-	needsWorker := s.idleCount > 0 && !s.root.IsEmpty()
-	if needsWorker {
-		s.idleCount--
+func (s *scheduler) mustJobWait() bool { return s.idleCount == 0 || !s.root.IsEmpty() }
+
+// unlockAndStartWorkers starts up to maxCount idle workers if a job waits.
+func (s *scheduler) unlockAndStartWorkers(maxCount int) {
+	startedCount := 0
+	if !s.root.IsEmpty() {
+		startedCount = min(maxCount, s.idleCount)
+	}
+	s.idleCount -= startedCount
+	if isBusy := s.mustJobWait(); isBusy != s.isBusy.Load() {
+		s.isBusy.Store(isBusy)
 	}
 	s.mutex.Unlock()
-	if needsWorker {
+	for range startedCount {
 		s.driver.StartWorker()
 	}
 }
@@ -221,7 +248,7 @@ func (s *scheduler) chargeJob(worker *Worker, now time.Time) {
 	flow.tiers[tier].Charge(int64(duration))
 	duration /= time.Duration(s.workerCount)
 	if flow.identityBudget.chargeTime(duration*identityBudgetDivisor, budgetWindow, now); tier == regularTier {
-		flow.companyBudget.chargeTime(duration*companyBudgetDivisor, budgetWindow, now)
+		flow.companyBudget.chargeTime(duration*time.Duration(s.companyBudgetDivisor), budgetWindow, now)
 	}
 }
 
@@ -247,12 +274,12 @@ func (s *Server) RunNextJob(worker *Worker, now time.Time) bool {
 	next, hasJob := s.scheduler.takeNextJob(now)
 	if !hasJob {
 		s.scheduler.idleCount++
-		s.scheduler.mutex.Unlock()
+		s.scheduler.unlockAndStartWorkers(0)
 		worker.lastFlow = nil
 		return false
 	}
 	next.flow.addRunningCount(next.tier, 1)
-	s.scheduler.mutex.Unlock()
+	s.scheduler.unlockAndStartWorkers(0)
 	worker.lastFlow, worker.lastTier, worker.startTime, worker.Now, worker.UnchargedTime = next.flow, next.tier, now, now, 0
 	next.run(&worker.Effects)
 	return true

@@ -264,3 +264,30 @@ func TestSmallReadsOfALargeCompanyLeaveTwoWorkers(t *testing.T) {
 	}
 	require.Equal(t, 5, reads.runCount)
 }
+
+func TestLargestCompanyOfLargeReplicaKeepsItsTier(t *testing.T) {
+	for workerCount, isExhausted := range map[int]bool{minLargeWorkerCount - 1: true, minLargeWorkerCount: false} {
+		f := newFixture(t, func(config *Config) { config.WorkerCount = workerCount })
+		client := f.connectClient(f.issueWorkload(0, "app"))
+		flow := client.connection.account.getFlow(newReads)
+		for range 2000 { // The company uses 45% of the workers' time.
+			f.now = f.now.Add(time.Millisecond)
+			startTime := f.now.Add(-time.Duration(workerCount) * 450 * time.Microsecond)
+			f.server.scheduler.chargeJob(&Worker{lastFlow: flow, startTime: startTime}, f.now)
+		}
+		require.Equal(t, isExhausted, flow.companyBudget.isExhausted(f.now), "workerCount=%d", workerCount)
+	}
+}
+
+func TestWaitingWatchChecksBlockConnectionOnlyIfTheyFillItsWindow(t *testing.T) {
+	f := newFixture(t, func(config *Config) { config.RunsJobsInline = true })
+	client := f.connectClient(f.issueWorkload(0, "app"))
+	for range maxQueuedFrames / watchCheckWeight {
+		require.False(t, client.connection.IsBlocked())
+		client.queueMessage(&wire.ClientMessage{Body: &wire.ClientMessage_WatchCheck{WatchCheck: &wire.WatchCheck{}}})
+	}
+	require.True(t, client.connection.IsBlocked())
+	f.runJobs()
+	require.Len(t, client.messages, maxQueuedFrames/watchCheckWeight)
+	require.False(t, client.connection.IsBlocked())
+}

@@ -129,7 +129,9 @@ func (c *Connection) closeSession(session uint32) {
 		delete(c.sessions, session)
 		decrementCount(c.sessionCounts, identity.ID)
 		c.mutex.Unlock()
+		c.clientMutex.Lock()
 		c.client.HandleSessionClosed(session)
+		c.clientMutex.Unlock()
 		c.account.sessions.Release(1)
 		c.server.Counters.SessionCount.Add(-1)
 	}

@@ -11,6 +11,9 @@ import (
 const (
 	identityBudgetDivisor = 8
 	companyBudgetDivisor  = 3
+	// The correct hosts of one company can send nearly half of the load. A large replica has enough other workers.
+	minLargeWorkerCount       = 6
+	largeCompanyBudgetDivisor = 2
 	// An unused budget accumulates for budgetWindow.
 	budgetWindow = 100 * time.Millisecond
 )

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-"github.com/rivenmoor/heptad/internal/wire"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // offerCheckedLoad is offerLoad with ten reads per write. As in the client library, a write follows its key check.
