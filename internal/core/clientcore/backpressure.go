@@ -15,7 +15,7 @@ const (
 	// Replicas with spare CPU time report less than minQueueDelay.
 	minQueueDelay = 3 * time.Millisecond
 	// A frame costs as much as several operations, so frames below minFrameLimit would lower the throughput and not the delay.
-	minFrameLimit = 4
+	minFrameLimit = 3
 	// A lane is overloaded while its arrivals have exceeded its completions by a quarter in each of the last
 	// overloadSampleCount samples. A sample ends with a frame, and takes at least loadSampleInterval.
 	overloadSampleCount = 3

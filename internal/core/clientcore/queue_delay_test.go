@@ -22,7 +22,7 @@ func reportQueueDelay(getDelay func(request *wire.ClientMessage) time.Duration) 
 }
 
 func TestL2OnlyQueueDelayOfCorrectMemberShortensFrames(t *testing.T) {
-	for reportingCount, expectedLength := range map[int]int{2: wire.MaxFrameLength, 5: 4} {
+	for reportingCount, expectedLength := range map[int]int{2: wire.MaxFrameLength, 5: 3} {
 		t.Run(fmt.Sprint("reporting_count=", reportingCount), func(t *testing.T) {
 			runForEachKind(t, func(t *testing.T, f *fixture, start func(*clientcore.Session) *request) {
 				f.SetScript(reportQueueDelay(func(*wire.ClientMessage) time.Duration { return time.Hour }), allMembers[:reportingCount]...)
