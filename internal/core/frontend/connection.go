@@ -80,12 +80,10 @@ type Connection struct {
 	clientMutex sync.Mutex
 
 	// mutex keeps a binding and an epoch record ahead of the replies that depend on them.
-	mutex    sync.Mutex
-	sessions map[uint32]*membership.Identity
-	// sessionCounts is by identity ID.
-	sessionCounts map[string]int
-	sentBindings  [wire.RetainedBindingCount]bindingChains // Newest first.
-	sentEpochs    [wire.RetainedEpochCount]wire.Digest     // Newest first.
+	mutex        sync.Mutex
+	sessions     sessionTable
+	sentBindings [wire.RetainedBindingCount]bindingChains // Newest first.
+	sentEpochs   [wire.RetainedEpochCount]wire.Digest     // Newest first.
 	// recentFrames is indexed by the parity of a frame's number.
 	recentFrames [2]frameTable
 
@@ -285,8 +283,8 @@ func (c *Connection) Close() {
 		delete(s.connections, c.id)
 	}
 	s.connectionMutex.Unlock()
-	for _, session := range slices.Sorted(maps.Keys(c.sessions)) {
-		c.closeSession(session)
+	for _, entry := range slices.Backward(c.sessions) {
+		c.closeSession(entry.number)
 	}
 	s.keyHints.removeConnection(c)
 	s.accounts.releaseConnection(c.account, c.isReserved)
@@ -302,7 +300,7 @@ func (s *Server) ListConnections() []*Connection {
 // GetIdentity returns nil for a session that is not open or has lapsed.
 func (c *Connection) GetIdentity(session uint32, now time.Time) *membership.Identity {
 	c.mutex.Lock()
-	identity := c.sessions[session]
+	identity := c.sessions.findIdentity(session)
 	c.mutex.Unlock()
 	if identity == nil || now.After(identity.NotAfter) {
 		return nil

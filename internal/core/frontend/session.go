@@ -3,6 +3,7 @@ package frontend
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -64,8 +65,7 @@ func (c *Connection) addSession(requestID uint64, message *wire.OpenSession, ide
 		return fmt.Errorf("%w: too many sessions", ErrOverloaded)
 	}
 	c.mutex.Lock()
-	c.sessions[message.Session] = identity
-	c.sessionCounts[identity.ID]++
+	c.sessions.addEntry(message.Session, identity)
 	c.mutex.Unlock()
 	c.server.Counters.SessionCount.Add(1)
 	c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ResumptionToken{ResumptionToken: token}}, effects)
@@ -112,8 +112,7 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 	if err != nil {
 		return err
 	}
-	c.account, c.isReserved, c.firstIdentity, c.sessions = owner, isReserved, identity, map[uint32]*membership.Identity{}
-	c.sessionCounts = map[string]int{}
+	c.account, c.isReserved, c.firstIdentity = owner, isReserved, identity
 	c.client.EndAuthentication(identity)
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
@@ -124,21 +123,14 @@ func (c *Connection) joinAccount(identity *membership.Identity) error {
 }
 
 func (c *Connection) closeSession(session uint32) {
-	if identity, isOpen := c.sessions[session]; isOpen {
+	if index, isOpen := c.sessions.findIndex(session); isOpen {
 		c.mutex.Lock()
-		delete(c.sessions, session)
-		decrementCount(c.sessionCounts, identity.ID)
+		c.sessions = slices.Delete(c.sessions, index, index+1)
 		c.mutex.Unlock()
 		c.clientMutex.Lock()
 		c.client.HandleSessionClosed(session)
 		c.clientMutex.Unlock()
 		c.account.sessions.Release(1)
 		c.server.Counters.SessionCount.Add(-1)
-	}
-}
-
-func decrementCount[Key comparable](counts map[Key]int, key Key) {
-	if counts[key]--; counts[key] == 0 {
-		delete(counts, key)
 	}
 }

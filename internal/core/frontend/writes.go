@@ -154,7 +154,7 @@ func isExemptRevocation(admission node.Admission) bool {
 func (c *Connection) chargeWrites(admission node.Admission, now time.Time) error {
 	payer := admission.Signer
 	c.mutex.Lock()
-	hasSession := c.sessionCounts[payer.ID] > 0
+	hasSession := c.sessions.hasID(payer.ID)
 	c.mutex.Unlock()
 	if !hasSession {
 		payer = c.firstIdentity
