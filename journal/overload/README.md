@@ -25,4 +25,5 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [0744-refusals-beside-large-writes](0744-refusals-beside-large-writes.md) | Open: a small loop stays refused beside another session's large writes |
 | [1001-one-backpressure-rule](1001-one-backpressure-rule.md) | One backpressure rule |
 | [1020-admission-of-new-hosts](1020-admission-of-new-hosts.md) | Admission of logins and new hosts |
+| [1221-floods-and-surges-through-gateways](1221-floods-and-surges-through-gateways.md) | Unanswered packets, and a surge from 1,000 hosts |
 | [1242-stalled-replica-pauses-no-connection](1242-stalled-replica-pauses-no-connection.md) | A replica without peer links did not answer status requests |
