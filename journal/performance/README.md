@@ -20,3 +20,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [1120-full-fleet-on-separate-machines](1120-full-fleet-on-separate-machines.md) | The full local fleet on separate machines |
 | [1220-a-replica-with-a-large-fleet](1220-a-replica-with-a-large-fleet.md) | Caches, collections and the scheduler at 200,000 sessions |
 - [1200 The whole consortium on separate machines](1200-the-consortium-on-separate-machines.md)
+| [1200-the-consortium-on-separate-machines](1200-the-consortium-on-separate-machines.md) | The whole consortium on separate machines |
