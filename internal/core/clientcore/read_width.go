@@ -16,8 +16,6 @@ const (
 	// round trips, and compare every member's answers.
 	wideFrameInterval     = 32
 	initialWideFrameCount = 3
-	// lagPenalty is short because every host sees the same pause, and they would all load the same other members.
-	lagPenalty = 500 * time.Millisecond
 )
 
 // selectFirstMembers reorders order behind its first member, and returns how many of it the frame asks at once.
@@ -99,10 +97,6 @@ func (h *Host) judgeFirstMembers(frame *readFrame) {
 		return
 	}
 	for member := range unhelpful.All() {
-		if frame.round.GetAnsweredMembers().Has(member) && !frame.round.ExpectsUpdate(member) {
-			frame.selector.Penalize(h.now, member)
-		} else {
-			frame.selector.PenalizeUntil(h.now.Add(lagPenalty), member)
-		}
+		frame.selector.PenalizeLag(h.now, member)
 	}
 }

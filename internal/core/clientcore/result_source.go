@@ -25,6 +25,6 @@ func (h *Host) limitWaitForSource(frame *readFrame) {
 // penalizeLaggingSource selects another source after a second round whose quorum lacks the first one.
 func (h *Host) penalizeLaggingSource(frame *readFrame) {
 	if h.isSmallWideAreaFrame(frame) && frame.round.HasSecondRound() && frame.round.FindUnhelpfulMembers().Has(frame.firstSource) {
-		frame.selector.Penalize(h.now, frame.firstSource)
+		frame.selector.PenalizeLag(h.now, frame.firstSource)
 	}
 }

@@ -18,6 +18,12 @@ const (
 	// A member that failed comes last for penaltyFactor timeouts, so trying it again delays about one request in that many.
 	penaltyFactor = 100
 	maxPenalty    = 5 * time.Second
+	// The first penalty for a lag is short, because every host sees the same pause, and all would load the same other
+	// members. It starts again once the member has been healthy for lagRecoveryDuration.
+	minLagPenalty       = 500 * time.Millisecond
+	maxLagPenalty       = 30 * time.Second
+	lagPenaltyFactor    = 6
+	lagRecoveryDuration = 2 * time.Second
 	// An estimate older than estimateLifetime says nothing about the present load, and is replaced.
 	estimateLifetime = time.Second
 )
@@ -25,6 +31,7 @@ const (
 type memberHealth struct {
 	latency, lastSample    time.Duration // Zero until measured.
 	sampleTime, penaltyEnd time.Time
+	lagPenalty             time.Duration
 	// progressTime is when the member last answered, or got a request while it had none.
 	progressTime time.Time
 	pendingCount int
@@ -115,9 +122,16 @@ func (s *Selector) Penalize(now time.Time, member int) {
 	health.penaltyEnd = now.Add(min(penaltyFactor*max(s.GetTimeout(), health.latency), maxPenalty))
 }
 
-// PenalizeUntil is Penalize with a given end. It shortens no penalty.
-func (s *Selector) PenalizeUntil(endTime time.Time, member int) {
-	if health := s.getHealth(member); endTime.After(health.penaltyEnd) {
+// PenalizeLag is Penalize for a time that grows while the member fails again soon after each penalty. It shortens none.
+func (s *Selector) PenalizeLag(now time.Time, member int) {
+	health := s.getHealth(member)
+	switch healthyDuration := now.Sub(health.penaltyEnd); {
+	case healthyDuration > lagRecoveryDuration:
+		health.lagPenalty = minLagPenalty
+	case healthyDuration > 0:
+		health.lagPenalty = min(max(lagPenaltyFactor*health.lagPenalty, minLagPenalty), maxLagPenalty)
+	}
+	if endTime := now.Add(health.lagPenalty); endTime.After(health.penaltyEnd) {
 		health.penaltyEnd = endTime
 	}
 }
@@ -154,7 +168,7 @@ func (s *Selector) RankMembers(order []int, now time.Time, candidates MemberSet,
 
 func (s *Selector) computeDemotion(now time.Time, member int) time.Duration {
 	if s.IsSilent(now, member) {
-		return maxPenalty + 1
+		return maxLagPenalty + 1
 	}
 	if end := s.members[member].penaltyEnd; end.After(now) {
 		return end.Sub(now)

@@ -65,3 +65,22 @@ func TestTimeoutFollowsRiseInLatencyAtOnce(t *testing.T) {
 	}
 	require.Greater(t, selector.GetTimeout(), 100*time.Millisecond)
 }
+
+func TestLagPenaltyGrowsOnlyWhileTheLagRecurs(t *testing.T) {
+	const minLagPenalty, maxLagPenalty = 500 * time.Millisecond, 30 * time.Second
+	var selector quorum.Selector
+	now := time.Unix(1, 0)
+	measurePenalty := func(healthyDuration time.Duration) (penalty time.Duration) {
+		now = now.Add(healthyDuration)
+		selector.PenalizeLag(now, 0)
+		selector.PenalizeLag(now, 0) // Another frame has met the same pause.
+		for ; !selector.IsHealthy(now, 0); penalty += 100 * time.Millisecond {
+			now = now.Add(100 * time.Millisecond)
+		}
+		return penalty
+	}
+	for _, expected := range []time.Duration{minLagPenalty, 3 * time.Second, 18 * time.Second, maxLagPenalty} {
+		require.Equal(t, expected, measurePenalty(time.Second))
+	}
+	require.Equal(t, minLagPenalty, measurePenalty(3*time.Second))
+}
