@@ -42,3 +42,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1142-client-errors-in-every-seed](1142-client-errors-in-every-seed.md) | Client errors in every seed |
 | [1280-restores-in-the-simulator](1280-restores-in-the-simulator.md) | Restores in the simulator |
 | [1281-late-reads-after-a-stall](1281-late-reads-after-a-stall.md) | Late reads after a stall |
+| [1282-pacing-of-short-log-responses](1282-pacing-of-short-log-responses.md) | Pacing of short log responses |

@@ -29,11 +29,19 @@ type linkPacer struct {
 	// sampleBytes have arrived since the previous sample of the rate, for requests sent from sampleStartTime on.
 	sampleBytes     int
 	sampleStartTime time.Time
-	nextSendTime    time.Time
-	controlTime     time.Time
+	// nextSendTime follows from the request for chargedBytes that was sent at chargeTime.
+	chargedBytes             int
+	chargeTime, nextSendTime time.Time
+	controlTime              time.Time
 }
 
 func (p *linkPacer) recordResponse(byteCount int, sendTime, now time.Time) {
+	// A range ends with its epoch, so it can be far shorter than its request.
+	if chargedEnd := p.nextSendTime; sendTime.Equal(p.chargeTime) && byteCount < p.chargedBytes/2 {
+		if p.chargeRequest(byteCount, sendTime); p.nextSendTime.After(chargedEnd) { // The limit may have fallen.
+			p.nextSendTime = chargedEnd
+		}
+	}
 	if p.sampleBytes == 0 || sendTime.Before(p.sampleStartTime) {
 		p.sampleStartTime = sendTime
 	}
@@ -57,6 +65,7 @@ func (p *linkPacer) adjustRate(isQueueing bool) {
 
 func (p *linkPacer) chargeRequest(expectedBytes int, now time.Time) {
 	if p.rateLimit > 0 {
+		p.chargeTime, p.chargedBytes = now, expectedBytes
 		p.nextSendTime = now.Add(min(time.Duration(float64(expectedBytes)/p.rateLimit*float64(time.Second)), maxPacingDelay))
 	}
 }

@@ -25,3 +25,15 @@ func TestC8PacerKeepsGuaranteedShareAndRecovers(t *testing.T) {
 	}
 	require.Zero(t, pacer.rateLimit)
 }
+
+func TestShortResponseIsPacedByItsOwnSize(t *testing.T) {
+	sendTime := time.Unix(1000, 0)
+	expectedDelays := map[int]time.Duration{1000: 100 * time.Millisecond, 9000: 500 * time.Millisecond}
+	for byteCount, expectedDelay := range expectedDelays {
+		pacer := linkPacer{rateLimit: 10_000}
+		pacer.chargeRequest(5000, sendTime)
+		pacer.recordResponse(1, sendTime.Add(-time.Second), sendTime) // That of an earlier request changes nothing.
+		pacer.recordResponse(byteCount, sendTime, sendTime.Add(50*time.Millisecond))
+		require.Equal(t, expectedDelay, pacer.nextSendTime.Sub(sendTime), "byte_count=%d", byteCount)
+	}
+}
