@@ -27,6 +27,9 @@ started on an empty disk beside other empty disks, and met C4 at sequence 0. It 
 record's epoch 0, which lists no key. Epoch 1 adds the approvers' keys within generation 0, so it contradicts that claim
 (W3). The replica repeated the invalid INSTALL-KEYS and did not vote for the rest of the run. It now requests no key in that epoch.
 
+Seed 2000003489 found a second one. An approver started on a wrong directory before its issuer had any position, and
+reported that directory's. Its right disk then counted as old. A replica now reports no position in that epoch.
+
 ## Failures
 
 The first version seeded the second simulation like the first. Its hosts drew the same session IDs, and nearly every

@@ -135,10 +135,14 @@ func (n *Node) hasSeenGeneration(generation uint64) bool {
 // reportPosition leaves the issuer's position alone during a recovery, so that putting the right
 // disk back still works (C5).
 func (n *Node) reportPosition(syncedIndex uint64) {
-	if n.recovery.canReportPosition {
+	if n.recovery.canReportPosition && !n.lacksRestoredState() {
 		n.effects.Position = &Position{KeyGeneration: n.recovery.durableGeneration, RecordIndex: syncedIndex}
 	}
 }
+
+// lacksRestoredState reports a replica of a restored cluster that started on an empty disk, and has installed no
+// snapshot. Nobody votes in that epoch.
+func (n *Node) lacksRestoredState() bool { return n.genesis.Restore != nil && n.getEpoch().Number == 0 }
 
 // checkSynchronized applies C4: among the first statuses of some q members, this replica included,
 // at most f are ahead of it.

@@ -120,7 +120,7 @@ func (n *Node) hasBegun(key *SigningKey, timeNs int64) bool {
 func (n *Node) needsNewKeys() (isNeeded bool, futureKey *SigningKey) {
 	epoch := n.getEpoch()
 	// Epoch 0 of a restored cluster lists no key, so epoch 1 contradicts the claim of a key requested in it (W3).
-	if n.genesis.Restore != nil && epoch.Number == 0 {
+	if n.lacksRestoredState() {
 		return false, nil
 	}
 	own := epoch.GetMemberKeys(n.self)

@@ -40,3 +40,18 @@ func TestC5AbsentMemberInstallsKeysAfterSynchronizingBeforeTheFirstSnapshot(t *t
 	require.NoError(t, s.waitForConfirmations())
 	require.NoError(t, s.Converge())
 }
+
+// The issuer of a restored cluster has no position yet, so only the first snapshot shows that the directory is wrong.
+func TestC5EmptyDirectoryAfterRestoreDoesNotOutdateTheRightDisk(t *testing.T) {
+	s, absentMember := restoreWithAbsentMember(t)
+	approver := (absentMember + 1) % 4
+	_, allowSnapshots := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "snapshot_response") })
+	require.NoError(t, s.RunFor(0))
+	putDiskBack := s.StartOnEmptyDirectories(approver)
+	require.NoError(t, s.RunFor(time.Second))
+	require.Zero(t, s.companies[approver].issuerPosition)
+	putDiskBack()
+	allowSnapshots()
+	require.NoError(t, s.waitForConfirmations())
+	require.NoError(t, s.Converge())
+}
