@@ -9,7 +9,7 @@ an operation. New fields also raised the computed decoded size, whose limit is a
 | Delete the later fields from the encoding | Not built. The limit depends on the length, and unknown fields count toward the size |
 | **Overwrite their tags with an unused number, and compute the size without them** | Chosen. One table lists the fields |
 
-v0.3.0 decodes at most 1,820 empty puts, and so does revision 2 now. The fuzzer made 100,000 executions without a failure, on a first version of the parser.
+v0.3.0 decodes at most 1,820 empty puts, and so does revision 2 now. A test counts the fields that v0.3.0 knew, so the table cannot miss a new one.
 
 **What failed.** The first version always copied the encoding. A decoded block retained the copy, and `TestLogResponsesUseBoundedMemory` failed in 4 of 8 runs.
 Now only a message with a later field is copied, so a crafted block of an earlier revision can still take twice its size.

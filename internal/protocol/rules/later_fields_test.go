@@ -53,3 +53,26 @@ func FuzzHideLaterFields(f *testing.F) {
 		}
 	})
 }
+
+func TestEachNewFieldOfAWriteHasAFeature(t *testing.T) {
+	const releasedFieldCount = 212 // That of v0.3.0.
+	fieldCount := 0
+	for _, message := range []wire.BoundedMessage{
+		&wire.RequestBody{}, &wire.Transaction{}, &wire.MembershipCommand{}, &wire.ClusterChange{},
+	} {
+		fieldCount += countFields(message.ProtoReflect().Descriptor(), Revision2)
+	}
+	require.Equal(t, releasedFieldCount, fieldCount, "expected each later field in fieldFeatures")
+}
+
+func countFields(descriptor protoreflect.MessageDescriptor, revision Revision) (fieldCount int) {
+	for index := range descriptor.Fields().Len() {
+		if field := descriptor.Fields().Get(index); revision.HasField(field) {
+			fieldCount++
+			if field.Message() != nil {
+				fieldCount += countFields(field.Message(), revision)
+			}
+		}
+	}
+	return fieldCount
+}
