@@ -19,5 +19,6 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [0431-cost-of-the-fixes](0431-cost-of-the-fixes.md) | What the fixes of v0.3.0 cost |
 | [1120-full-fleet-on-separate-machines](1120-full-fleet-on-separate-machines.md) | The full local fleet on separate machines |
 | [1220-a-replica-with-a-large-fleet](1220-a-replica-with-a-large-fleet.md) | Caches, collections and the scheduler at 200,000 sessions |
+| [1222-gateways-on-loopback](1222-gateways-on-loopback.md) | Fewer packets on short links, and whom a near host asks |
 - [1200 The whole consortium on separate machines](1200-the-consortium-on-separate-machines.md)
 | [1200-the-consortium-on-separate-machines](1200-the-consortium-on-separate-machines.md) | The whole consortium on separate machines |

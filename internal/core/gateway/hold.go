@@ -20,6 +20,9 @@ const (
 	minBusyHostCount   = 256
 	busyHoldTime       = 15 * time.Millisecond
 	maxHeldPacketBytes = channel.MaxFragmentBytes
+	// A reply of up to maxSpareReplyBytes has no value, so its host rarely needs it after a quorum's. With
+	// minBusyHostCount connected hosts, such replies share the packet of the next tick.
+	maxSpareReplyBytes = 100
 	// groupCount is how many of a host's requests are counted at once. A count that was displaced costs a wait.
 	groupCount = 32
 )
@@ -81,6 +84,10 @@ func (s *Switch) scheduleRelease(host *Host, packet channel.Packet, member int, 
 	default:
 		shouldWait, completesQuorum = host.countReply(group, member, effects.Now)
 		host.awaitsQuorum = shouldWait
+		isSpare := group != 0 && !shouldWait && !completesQuorum && len(packet.Body) <= maxSpareReplyBytes
+		if isSpare && len(s.hosts) >= minBusyHostCount {
+			shouldWait, holdTime = true, 0
+		}
 	}
 	host.polled.Remove(member)
 	switch {

@@ -91,3 +91,17 @@ func TestBusyGatewaySendsWhatFollowsTheQuorumInOnePacket(t *testing.T) {
 	runTick()
 	require.Len(t, f.hostSink.flushed, 9)
 }
+
+func TestShortRepliesAfterQuorumShareOnePacketAmongManyHosts(t *testing.T) {
+	f := newFixture(t)
+	for range minBusyHostCount {
+		f.AddHost(&testSink{}, func() {}, &f.effects)
+	}
+	for member := range f.links {
+		f.sendReply(member, 0x81, 0)
+	}
+	require.Len(t, f.hostSink.flushed, 5)
+	f.HandleTick(&f.effects)
+	f.effects.Flush()
+	require.Len(t, f.hostSink.flushed, 7)
+}

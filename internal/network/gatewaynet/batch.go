@@ -29,7 +29,7 @@ const (
 	maxBatchInterval = 4 * time.Millisecond
 	batchBurstCount  = 4
 	// On a short link, each of up to 64 recent routes adds routeBatchInterval, so a few hosts keep their latency.
-	routeBatchInterval = 16 * time.Microsecond
+	routeBatchInterval = 40 * time.Microsecond
 	// recentPacketCount packets are the sample of those routes.
 	recentPacketCount = 256
 )
