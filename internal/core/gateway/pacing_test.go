@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // runFlood lets the host send batches of 256 packets for 10 s, at most one per millisecond, and returns the number of
@@ -31,14 +32,15 @@ func (f *fixture) runFlood(packetBytes int, sendReply func(stream *channel.Strea
 func TestG2OnlyUnansweredShortPacketsAreReadSlowly(t *testing.T) {
 	const unlimitedCount, limitedCount = 256 * 10_000, int(10 * time.Second / excessPacketInterval)
 	sendNothing := func(*channel.Stream, Sink) {}
+	sendEmptyRecord := func(stream *channel.Stream, sink Sink) { stream.SendEmptyRecord(sink, 1, 0) }
 	for name, test := range map[string]struct {
 		packetBytes, expectedCount int
 		sendReply                  func(stream *channel.Stream, sink Sink)
 	}{
 		"unanswered": {32, limitedCount, sendNothing},
-		"long":       {channel.MaxFragmentBytes, unlimitedCount, sendNothing},
+		"upload":     {channel.MaxFragmentBytes, unlimitedCount, sendEmptyRecord},
 		"probes":     {32, limitedCount, func(stream *channel.Stream, sink Sink) { stream.SendProbe(sink, 1, 1) }},
-		"polls":      {32, limitedCount, func(stream *channel.Stream, sink Sink) { stream.SendEmptyRecord(sink, 1, 0) }},
+		"polls":      {32, limitedCount, sendEmptyRecord},
 		"requests": {32, unlimitedCount, func(stream *channel.Stream, sink Sink) {
 			stream.QueueMessage([]byte{1}, 0)
 			stream.SendFragments(sink, 1)
@@ -51,4 +53,11 @@ func TestG2OnlyUnansweredShortPacketsAreReadSlowly(t *testing.T) {
 			require.Zero(t, other.ChargeBatch(make([]channel.Packet, maxUnansweredPacketCount), f.effects.Now))
 		})
 	}
+}
+
+func TestUnansweredLongPacketsAreReadSlowly(t *testing.T) {
+	packetCount := newFixture(t).runFlood(maxCountedPacketBytes+1, func(*channel.Stream, Sink) {})
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.Less(t, packetCount, 2*int(10*time.Second/excessPacketInterval))
+	})
 }

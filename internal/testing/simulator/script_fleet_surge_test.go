@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -43,18 +44,34 @@ func offerCheckedLoad(t *testing.T, s *Simulation, ratePerSecond int, duration, 
 	return phase
 }
 
-func TestSurgeOfManyHostsKeepsGoodput(t *testing.T) {
-	t.Parallel()
-	// Each host and each microsecond stand for 20, so this is 1,000 hosts and one core per replica. saturation is the
-	// measured rate of those, divided by 20.
-	const hostCount, saturation = 50, 800
+// startScaledFleet models 1,000 hosts and one core per replica, with a 20th of the hosts and 20 times the CPU costs.
+// saturation is the measured rate of those, divided by 20.
+func startScaledFleet(t *testing.T) (s *Simulation, saturation int) {
+	const hostCount = 50
 	options := DefaultOptions(7)
 	options.ClientCount, options.SessionCount, options.CheckpointIntervalBlocks = hostCount, 1, 1024
 	options.NetworkLatency = 250 * time.Microsecond
 	options.CPUCosts = CPUCosts{
 		Message: 1200 * time.Microsecond, Read: 200 * time.Microsecond, Write: 3 * time.Millisecond,
 	}
-	s := startClusterWithOptions(t, options)
+	return startClusterWithOptions(t, options), 800
+}
+
+func TestSurgeOfManyHostsKeepsGoodputFromItsStart(t *testing.T) {
+	t.Parallel()
+	s, saturation := startScaledFleet(t)
+	offerCheckedLoad(t, s, saturation/2, time.Second, onTimeLatency)
+	offerCheckedLoad(t, s, 3*saturation, time.Second/2, onTimeLatency)
+	onset := offerCheckedLoad(t, s, 3*saturation, time.Second, onTimeLatency)
+	offerCheckedLoad(t, s, 3*saturation, onTimeLatency, onTimeLatency)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.Greater(t, onset.onTimeReadCount, saturation*10/11*9/10)
+	})
+}
+
+func TestSurgeOfManyHostsKeepsGoodput(t *testing.T) {
+	t.Parallel()
+	s, saturation := startScaledFleet(t)
 	const normalLatency, surgeSeconds = 100 * time.Millisecond, 2
 	offerCheckedLoad(t, s, saturation/2, time.Second, normalLatency)
 	offerCheckedLoad(t, s, 3*saturation, 3*time.Second, onTimeLatency)
