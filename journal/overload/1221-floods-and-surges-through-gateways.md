@@ -11,7 +11,8 @@ No window bounds probes, and a channel's window holds 16,000 short messages. The
 | Replies with a message earn packets, and the rest share 50,000 a second | Chosen. It passes the replicas' scheduling by identity on to the gateway, which knows no identity |
 
 One run each of `raw-control.many-clients`, with one core per replica, 3,000 op/s and load averages of 60 and 130: get p99 1,145 to 77 ms, put p99 1,105 to 121 ms, view changes 2 to 0, channel moves 2,126 to 31.
-The revocation took 182 and 111 ms. Floods of writes fail for another reason: V5 replaces correct primaries.
+The revocation took 182 and 111 ms. Floods of writes still miss T13 with four replicas on one core each. Beside `raw-writes`, V5 replaced correct primaries three times. Beside `large-puts.company`, the revocation took 1.8 s without a view change:
+only 6 of the flood's puts completed, and its hosts made 1,209 handshakes. Fragments of 512 writes take turns, and exceed the link's queue. That was not fixed.
 
 ## A surge from 1,000 hosts (T12)
 

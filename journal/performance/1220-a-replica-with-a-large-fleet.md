@@ -25,6 +25,6 @@ Profiles of a replica with 10,000 hosts, 200,000 sessions, 1,000,000 watches and
 
 ## Memory per host (T17)
 
-An idle host has 5.7 kB before the last change, which replaces two maps of sessions with a slice. By a heap profile, in bytes: AES-GCM state 770, identity 530, the maps 480, connection 480,
+An idle host has 5.5 kB, and had 5.7 before a slice replaced two maps of sessions (4,096 hosts, one run each). By a heap profile of the earlier build, in bytes: AES-GCM state 770, identity 530, the maps 480, connection 480,
 unacknowledged replies 570, account 440, job flows 330, stream 330, channel and route 310, entries of bounded caches 390, frame records 160.
 4 KiB would need idle channels to drop their AES state and flows. That saves 11 MB at 10,000 hosts and nothing for a host with watches, and was not built. A host with 7 reads a second has 11 kB of frame records, which hold no pointers.
