@@ -23,6 +23,6 @@ The first version of the upgrade hint replaced the other hint. That would have h
 **Installation.** The archive, `go install ...@latest` from a local git URL, and the README's commands in a fresh clone work. `make test` passed without root on two cores,
 from empty caches, in 32 minutes at a load average that reached 130.
 
-**Length.** A wrong guess was that the guide and the operations pages repeat much. Removing their repetition and history, and moving the formats to the internals, saved only about 1,000 of 34,500 words,
+**Length.** A wrong guess was that the guide and the operations pages repeat much. Removing their repetition and history, and moving the formats to the internals, saved only about 900 of 34,500 words,
 and the missing steps added half of that again. Among the 60 most similar pairs of sentences on different pages, most were steps of separate procedures, or a rule beside its effect for users.
 The changelog did repeat the upgrade guide, and now links to it.
