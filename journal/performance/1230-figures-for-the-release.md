@@ -1,0 +1,62 @@
+# Figures for the release with gateways
+
+Each series ran on a new, otherwise idle 32-core virtual machine (AMD EPYC). Builds alternate, the older first. No run is omitted. *Steal* is in cores; latencies are p50 / p99 in ms.
+*Short* means 400,000 keys and 20,000 sessions for 20 s. "a313561f" was measured just before its last rebase.
+
+## Against the first working version
+
+Short `rivenmoor`, with a rotation after 10 s. No run had a violation.
+
+| Commit | On time, % | Reads | Writes | Errors | Replica cores | Steal |
+|---|---|---|---|---|---|---|
+| 8a5cf40 | 1.9 | 6,409 / failed | 6,558 / failed | 250,752 | 2.27 | 1.5 |
+| 1a16d49c | 98.22 | 5.3 / 139 | 31 / 117 | 0 | 2.61 | 2.0 |
+| 8a5cf40 | 74.1 | 39 / 1,717 | 106 / 1,781 | 0 | 2.67 | 0 |
+| 1a16d49c | 99.91 | 2.3 / 36 | 12 / 50 | 0 | 2.62 | 0.1 |
+| 8a5cf40 | 52.6 | 84 / 5,947 | 196 / 6,008 | 0 | 2.71 | 0.1 |
+| 1a16d49c | 99.92 | 2.3 / 37 | 12 / 71 | 0 | 2.60 | 0.1 |
+
+A lone get of 64 bytes took 0.83, 0.79, 0.80 ms at 8a5cf40 and 0.73, 0.64, 0.76 at 1a16d49c; a put 6.2, 5.5, 5.9 and 5.2, 4.3, 5.2; a put of 1 MiB 24, 26, 26 and 33, 31, 34.
+
+## Saturation from 16 hosts
+
+Thousands of op/s, and a server's CPU µs per operation. Steal was at most 0.4.
+
+| | c46f172 | 34d483b6 | etcd |
+|---|---|---|---|
+| 10 reads per write | 182, 202, 194; 13 to 14 | 168, 181, 176; 15 to 16 | 71, 95, 116; 20 to 28 |
+| Writes of 64 bytes | 77, 82, 79; 30 to 31 | 71, 70, 69; 35 to 37 | 48, 45, 48; 47 to 50 |
+
+So saturation on loopback is about a tenth below c46f172's. etcd's mixed rate varied by 60% without steal, so its best run gives the safest ratio, 1.5.
+
+## Single runs
+
+| Commit | Run | Result | Steal |
+|---|---|---|---|
+| e5177182 | `rotation` | 99.60% on time; reads 3.6 / 68, writes 19 / 98; 976 handshakes; revocations in 27 and 18 ms. Replicas used 2.67 of 3 cores, and the hosts 9.3 of 11 | 0.1 |
+| e5177182 | `heal` | On time 1.3 s after a quorum returned, and 0.9 s after a minority did | 0.1 |
+| e5177182 with [1232](1232-large-values-through-a-gateway.md) | `recovery` | Two paused primaries 0.9 s; reconnect 1.7 s; restart of all 8.2 s; wiped replica 17.8 s; 461 refusals | 0.1 |
+| The same | `rivenmoor` for 20 s, with `POSIX_FADV_DONTNEED` on all value files every 0.1 s | No refusal; 77.1% on time; reads 36 / 443. State 1,847 MiB, WAL 131, audit 190, for 1,293 MiB of names and values, computed from the workload | 0.7 |
+| e5177182 | `LonePage` | Page / get in µs: 2,080 / 926, 2,162 / 1,060, 2,029 / 1,092 before a checkpoint; 1,591 / 1,046, 1,606 / 931, 1,532 / 928 after | 0 |
+| a313561f | `LoginBurst` | 883 hosts/s paced, 688 at once; 5.4 and 5.5 kB per host at a replica | 0 |
+| a313561f | `DataKeyBurst` | 8,915 hosts/s paced, 1,723 at once; a replica's CPU time per host rose from 68 to 750 µs | 0 |
+| 1a16d49c | `FleetWatches`; `LoginBurst/paced -hosts 40000` | Stopped without a result after 200 and 150 s | 0.7; 0.1 |
+| 1a16d49c | `AuditFollow` | 30,002 reads/s, each printed once, with a lag of 1.7 s | 0 |
+| 34d483b6 | `FleetWatches -watches 1` | Last of 10,000 hosts, in s: `Watch` 7.13, 0.72, 0.73, 0.54, 0.60, 0.73, 0.97; `WatchSecret` 0.75, 0.78, 1.08, 0.84, 0.54, 0.54, 0.44. Idle: 0.21 cores per replica | 0.1 |
+| 34d483b6 | `FleetWatches -idle-only` | 1,000,000 watches: 0.58 cores per replica, and 0.07 without them | 0 |
+
+## Surges and floods before the last speed work
+
+At a313561f, without steal. Pairs are reads and writes. No view changed.
+
+| Surge | Saturation, op/s | Within 500 ms / saturation | On time afterwards, % |
+|---|---|---|---|
+| 1,000 hosts | 15,664 | 0.55, 1.02 | 78.9, 86.6 |
+| 1,000 hosts, hot key | 16,697 | 0.62, 0.92 | 84.4, 94.4 |
+| 16 hosts | 53,423 | 1.19, 1.40 | 97.3, 92.9 |
+
+Floods at that commit caused no error. Get p99 / put p99 / revocation in ms, with the steal in parentheses:
+
+- A company: transactions 28 / 138 / 670 (6.7), large puts 40 / 950 / 1,895 (7.1), small puts 22 / 93 / 723 (5.8), lists 21 / 69 / 582 (4.5), large reads 16 / 48 / 1,148 (3.4), small reads 11 / 39 / 487 (1.9).
+- 128 clients: lists 27 / 79 / 76 (5.7).
+- Without the library: reads 18 / 46 / 24 (1.8), marked reads 29 / 63 / 28 (1.7), lists 26 / 77 / 48 (2.2), writes 15 / 405 / 36 (2.1), invalid writes 16 / 88 / 38 (1.8), control messages 52 / 109 / 29 (1.1), handshakes 9 / 24 / 49 (0.6).
