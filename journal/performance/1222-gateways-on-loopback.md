@@ -25,3 +25,5 @@ An idle 32-core machine, 33,000 op/s from 1,000 hosts on 100,000 keys for 12 s. 
 
 A and B halve the tail and cost the median 2 ms. Both grow with or need many hosts, so a lone request does not wait. Asking fewer members saves the most CPU time, but then one member's pause delays the read.
 Hosts do that only while the members report a queue (1221).
+
+In three later alternating runs, A and B had a read p99 of 15, 11 and 11 ms at 2.29 cores. Without the extra processors they had 13, 14 and 19 ms at 2.11 cores, and a longer write p99, so those stay.
