@@ -28,7 +28,7 @@ const (
 
 // forwarder selects the requests that a backup forwards and times (V5).
 type forwarder struct {
-	// entries holds the unproposed requests that were forwarded, oldest first.
+	// entries holds the unproposed requests that were forwarded, ordered by forwardStart.
 	entries    []*queueEntry
 	nextSource int
 	scanTime   time.Time
@@ -123,7 +123,7 @@ func (c *Core) forwardRequests() {
 			hasWaited := ticks-entry.waitStart >= pacemaker.ForwardTicks && !entry.arrivalTime.After(latestArrivalTime)
 			if entry.sendTime.IsZero() && hasWaited && (!entry.wasBodyRequested || !c.mayBeInTransit(entry)) {
 				entry.forwardStart, forwarder.nextSource, cost = ticks, index+1, cost+entry.cost
-				entry.hasSentBody = false
+				entry.hasSentBody, entry.wasInProposal = false, false
 				forwarder.entries, due = append(forwarder.entries, entry), append(due, entry)
 			}
 		}
@@ -187,9 +187,40 @@ func (c *Core) handleBodyRequest(member int, digests []wire.Digest) {
 		due = append(due, entry)
 	}
 	if len(due) > 0 {
-		slices.SortStableFunc(c.monitor.forwarder.entries, func(first, second *queueEntry) int {
-			return cmp.Compare(first.forwardStart, second.forwardStart)
-		})
+		c.monitor.forwarder.sortEntries()
 		c.sendForwards(due)
 	}
+}
+
+// extendProposedForwards extends the deadline of each forwarded request in the primary's proposal, once. The proposal
+// may wait for the bodies of other requests, which their clients have not sent to this replica (O10).
+func (c *Core) extendProposedForwards(proposal Message) {
+	if len(c.monitor.forwarder.entries) == 0 {
+		return
+	}
+	extendDeadline := func(digest wire.Digest) {
+		if entry := c.queue.entries[digest]; entry != nil && !entry.sendTime.IsZero() && !entry.wasInProposal {
+			entry.forwardStart, entry.wasInProposal = entry.forwardStart+pacemaker.BodyFetchTicks, true
+		}
+	}
+	var requests []*operation.Request
+	if compact := proposal.CompactBlock; compact != nil {
+		requests = compact.Requests
+	} else {
+		requests = proposal.Blocks[0].Requests
+	}
+	for index, request := range requests {
+		if request != nil {
+			extendDeadline(request.Digest)
+		} else {
+			extendDeadline(proposal.CompactBlock.Digests[index])
+		}
+	}
+	c.monitor.forwarder.sortEntries()
+}
+
+func (f *forwarder) sortEntries() {
+	slices.SortStableFunc(f.entries, func(first, second *queueEntry) int {
+		return cmp.Compare(first.forwardStart, second.forwardStart)
+	})
 }

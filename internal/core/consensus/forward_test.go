@@ -79,3 +79,18 @@ func TestV5PrimaryRequestsOnlyMissingBodiesAndAcceptsThemAfterLaterDigests(t *te
 	f.sendForward(1, []*operation.Request{f.buildRequest(2 * largeRequestBytes)})
 	require.Equal(t, 2, f.core.GetQueuedRequestCount(), "no correct backup forwards that much")
 }
+
+func TestV5ProposalsThatExtendNoBlockDelaySuspicionOnce(t *testing.T) {
+	f := newFixtureWithTip(t)
+	request, orphan := f.buildRequest(1), f.parent
+	for range 50 {
+		orphan = f.buildBlock(orphan)
+	}
+	require.True(t, f.core.EnqueueRequest(f.Companies[0].Operator.Identity, 0, request))
+	f.runPrimary(180*time.Millisecond, 20*time.Millisecond, func() []*operation.Request {
+		orphan = f.buildBlock(orphan, request)
+		f.sendProposal(0, orphan)
+		return nil
+	})
+	f.requireNotice(consensus.NoticePrimarySuspected, "V5", "keeps forwarded requests waiting")
+}

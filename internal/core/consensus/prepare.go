@@ -75,6 +75,7 @@ func (c *Core) handleProposal(member int, vote *wire.Vote, message Message) {
 	}
 	if isKept {
 		proposal.verificationTime = message.VerificationTime
+		c.extendProposedForwards(message)
 	}
 }
 

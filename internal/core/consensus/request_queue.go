@@ -86,8 +86,10 @@ type queueEntry struct {
 	waitStart, forwardStart pacemaker.Ticks
 	// sendTime is zero unless the entry was forwarded in this view.
 	sendTime time.Time
-	// isBodyOffered reports that the latest forward held only the digest. hasSentBody refers to this view.
-	isBodyOffered, hasSentBody bool
+	// isBodyOffered reports that the latest forward held only the digest.
+	isBodyOffered bool
+	// hasSentBody and wasInProposal each report one extension of forwardStart.
+	hasSentBody, wasInProposal bool
 	// wasBodyRequested reports that a primary has lacked the request.
 	wasBodyRequested bool
 }

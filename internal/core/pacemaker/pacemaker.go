@@ -17,6 +17,8 @@ const (
 	maxLateTicks = timeoutTicks - ForwardTicks - lateTicks
 	// MaxBodyRequestTicks bounds the extension for a primary that asks for the body of a forwarded digest.
 	MaxBodyRequestTicks = lateTicks
+	// BodyFetchTicks is the extension for a forwarded request whose proposal has arrived and is not prepared yet.
+	BodyFetchTicks = timeoutTicks * 3 / 5
 	// latenessDecay is how many times more slowly lateness is forgotten than it accrues.
 	latenessDecay = 24
 	// slowCommitTicks is how long a block waits for votes, beyond two round trips, before the quorum counts as slow.
