@@ -40,3 +40,5 @@ Ordering, view changes, log time and signatures. [The main index](../README.md) 
 | [0900-pacemaker](0900-pacemaker.md) | One pacemaker |
 | [0901-compact-proposals](0901-compact-proposals.md) | Compact proposals, and blocks spaced by the round trip |
 | [0902-signature-batches](0902-signature-batches.md) | Signatures in batches across hosts |
+| [1211-forwarding-digests](1211-forwarding-digests.md) | Forwarding digests, and requests that arrive at different times |
+| [1212-faults-on-four-sites](1212-faults-on-four-sites.md) | Single faults on four sites |

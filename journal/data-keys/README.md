@@ -33,3 +33,4 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [0862-scoped-staleness-and-pruned-data-keys](0862-scoped-staleness-and-pruned-data-keys.md) | Data key versions filled the owner's quota |
 | [1040-scopes](1040-scopes.md) | A service with one grant could read a whole namespace |
 | [1121-new-data-keys-made-most-late-requests](1121-new-data-keys-made-most-late-requests.md) | New data keys made most of the late requests |
+| [1210-concurrent-installs](1210-concurrent-installs.md) | Concurrent installs of a data key |

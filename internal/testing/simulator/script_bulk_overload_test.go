@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // Every replica has each request from a gateway, so the primary needs no body from a backup.
@@ -41,4 +42,21 @@ func TestV5LargeWritesThatSkipThePrimaryCauseNoSuspicion(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, requestedBodyCount, writeCount)
 	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
+// One identity's part of a queue holds 16 MiB.
+func TestBacklogBeyondTheQueueIsSentOnce(t *testing.T) {
+	const writeCount = 28
+	options := DefaultOptions(4)
+	options.LaneLatencies[node.ExecutionLane] = 200 * time.Millisecond
+	s := startClusterWithOptions(t, options)
+	s.options.ValuePaddingBytes = 1000 << 10
+	doneCount := keepWritesActive(s, writeCount, writeCount)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return *doneCount == writeCount }))
+	var resendCount uint64
+	for _, sender := range s.clients {
+		resendCount += sender.host.GetStatistics().ResendCount
+	}
+	t.Logf("resend_count=%d", resendCount)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, resendCount) })
 }
