@@ -22,7 +22,7 @@ Wrong guesses:
 - That only the replica beside the gateway is early. A wait for that one changed nothing.
 - Waiting before the digest too. That gave a silent primary 1,145 ms instead of 800. Now only a primary that asks for the body gains time, at most 2 s.
 
-The wait, one base timeout per 256 KiB in the queue, was fitted to these scripts.
+The wait, one base timeout per 256 KiB in the queue, was fitted to these scripts. A backup that has sent only digests allows an imitated slow link the time for one direction, not two.
 
 **Real processes showed no gain.** With transactions of 300 kB, four sites and six cores at a load average of 140 to 180, 100,000 keys loaded in 22.9 and 24.2 s before, and in 25.4 and 21.7 s after, without a view change.
 With 500,000 keys and 1,000 transactions at once, both builds failed after 3 minutes, with 30 and 23 view changes. They ordered about 5 MB/s until the backlog exceeded the queues and the replicas' wait of 10 s. Hosts then

@@ -22,6 +22,8 @@ type primaryTransfers struct {
 	startTime, progressTime time.Time
 	// forwardEnd is when the requests that this replica has forwarded must have arrived.
 	forwardEnd time.Time
+	// hasForwardedBytes reports that this replica has forwarded a large message, and not only digests.
+	hasForwardedBytes bool
 	// isSmallRequestDelayed is the latest result of Core.hasDelayedSmallRequest.
 	isSmallRequestDelayed bool
 }
@@ -73,6 +75,7 @@ func (c *Core) GetProposalTransferTime() time.Duration {
 
 func (c *Core) recordForwardedBytes(byteCount int) {
 	if transfers := &c.monitor.transfers; byteCount > smallMessageBytes {
+		transfers.hasForwardedBytes = true
 		transfers.forwardEnd = c.Clock.Now.Add(max(0, transfers.forwardEnd.Sub(c.Clock.Now)) + computeTransferTime(byteCount))
 	}
 }
@@ -92,6 +95,8 @@ func (c *Core) getTransferAllowance() time.Duration {
 		return pacemaker.MaxTransferTime // No write waits.
 	case c.monitor.transfers.isSmallRequestDelayed:
 		return computeTransferTime(smallMessageBytes)
+	case !c.monitor.transfers.hasForwardedBytes:
+		return computeTransferTime(smallMessageBytes + c.queue.largeRequestBytes)
 	default:
 		return computeTransferTime(smallMessageBytes + 2*c.queue.largeRequestBytes) // To the primary and back.
 	}
