@@ -110,7 +110,8 @@ func (c *Core) forwardRequests() {
 	}
 	// A distant primary's proposal needs a round trip. The quorum's bounds what a Byzantine one gains by slow echoes.
 	roundTrip := min(c.peers[c.getPrimary()].minRoundTrip, 2*c.pacemaker.MinRoundTrip)
-	latestArrivalTime := c.Clock.Now.Add(-roundTrip - c.pacemaker.MinRoundTrip/2)
+	blockInterval := c.pacemaker.MinRoundTrip / blocksPerRoundTrip
+	latestArrivalTime := c.Clock.Now.Add(-roundTrip - blockInterval - c.pacemaker.MinRoundTrip/4)
 	// The sources take turns to be first, or a flood would keep the others' requests from being timed.
 	for offset, first := 0, forwarder.nextSource; offset < len(c.queue.sources) && cost < maxForwardedCost; offset++ {
 		index := (first + offset) % len(c.queue.sources)

@@ -47,8 +47,9 @@ const (
 	// every replica two syncs and about 2q signature checks, so an idle window is not filled with
 	// blocks of one request each.
 	minPipelineInterval = 3 * time.Millisecond
-	// A write takes about three of a quorum's round trips, so blocksPerRoundTrip add 4% to it on average.
-	blocksPerRoundTrip = 4
+	// A write takes about three of a quorum's round trips, so blocksPerRoundTrip add 8% to it on average. Each block
+	// in the pipeline costs a read of a changing key one update (R5).
+	blocksPerRoundTrip = 2
 	// maxDiskPipelineInterval bounds how far slow disks space blocks, so that backups need not forward requests.
 	maxDiskPipelineInterval = 20 * time.Millisecond
 	// With fewer than pipelineCoreCount cores the interval is longer, so that blocks take the same share of them.

@@ -60,7 +60,7 @@ func TestO10GatewayThatWithholdsBodiesDelaysFewWrites(t *testing.T) {
 	writer.isWithheld = nil
 	require.NoError(t, s.RunFor(10*time.Second))
 	observeMessages(s, func(packet Packet) { require.Less(t, packet.Message.GetProposal().SizeVT(), 1500) })
-	writer.interval = time.Millisecond
+	writer.interval = 2 * time.Millisecond
 	writer.measureLatencies(t, 200*time.Millisecond)
 }
 
