@@ -91,6 +91,11 @@ func (r *Router) HandleGatewayConnected(now time.Time, dial *Dial, sink channel.
 	g := r.gateways[dial.Index]
 	if r.now = now; g.dial == dial {
 		g.sink, g.reachable = sink, ^quorum.MemberSet(0)
+		for _, c := range r.channels { // A handshake through another gateway may hang.
+			if p := c.findPath(g); p != nil {
+				p.isTried = false
+			}
+		}
 	}
 	return g.dial == dial
 }

@@ -94,10 +94,13 @@ func (c *memberChannel) choosePath() (chosen *path, dialTime time.Time) {
 		return getLaterTime(a.penaltyEndTime, r.now).Compare(getLaterTime(b.penaltyEndTime, r.now))
 	})
 	for _, p := range candidates {
+		g := p.gateway
 		if p.isTried {
+			if g.isDown() && r.hasDemand && r.isDue(g.redialTime) { // A new connection allows another attempt.
+				r.connectGateway(g)
+			}
 			continue
 		}
-		g := p.gateway
 		if r.connectGateway(g); g.canReach(c.member) {
 			return p, time.Time{}
 		}

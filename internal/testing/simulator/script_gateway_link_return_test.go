@@ -21,3 +21,16 @@ func TestHostUsesItsGatewayAgainOnceThatReachesARestartedMember(t *testing.T) {
 		require.NoError(t, s.RunUntil(2*time.Second, func() bool { return read.Result != nil }), "seed=%d", seed)
 	}
 }
+
+// The host's handshakes hang in the second gateway, until their timeout of 10 s.
+func TestHandshakesReturnToARestartedGateway(t *testing.T) {
+	s := startLinkedCluster(t, buildGatewayOptions())
+	s.clients[0].hasOnlySeparateGateways = true
+	s.gateways[1].tamper = dropPackets
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(10*time.Millisecond))
+	s.killGateway(s.gateways[0])
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	s.startGateway(s.gateways[0], nil)
+	require.NoError(t, s.RunUntil(2*time.Second, func() bool { return read.Result != nil }))
+}
