@@ -19,9 +19,9 @@ const (
 	// delayed. So those share about 3,000 messages a second, down to one per quorum.MaxHintInterval each.
 	intervalPerDelayedSubscriber = 500 * time.Microsecond
 	hintBurstCount               = 2
-	// maxRoundSubscriberCount spreads a change that every host watches, whose reads would otherwise delay all others.
-	// 10,000 hosts take 240 ms.
-	maxRoundSubscriberCount = 800
+	// A change with more subscriptions than maxRoundSubscriberCount is hinted to that many hosts per round, because
+	// their reads would otherwise delay all others. 10,000 hosts take half a second.
+	maxRoundSubscriberCount = 400
 	// hintAuthorizationInterval bounds how long a reader that lost its access learns when a key changes.
 	hintAuthorizationInterval = 10 * time.Second
 	// An authorization takes authorizationWork besides decoding a large namespace, in units of about a microsecond.
@@ -36,10 +36,14 @@ func (t *Tracker) RunRound(effects *frontend.Effects) (hasDelayedHints bool) {
 	t.applyQueuedChanges()
 	interval := quorum.ClampHintInterval(time.Duration(t.delayedCount) * intervalPerDelayedSubscriber)
 	t.delayedCount = 0
+	spreadCount := 0
 	t.waitingSubscribers = slices.DeleteFunc(t.waitingSubscribers, func(owner *Subscriber) bool {
-		owner.isWaiting = owner.pacer.GetDelay(effects.Now) > 0 || len(due) == maxRoundSubscriberCount
+		owner.isWaiting = owner.pacer.GetDelay(effects.Now) > 0 || (owner.isSpread && spreadCount == maxRoundSubscriberCount)
 		if !owner.isWaiting {
 			due, owner.roundTime = append(due, owner), effects.Now
+			if owner.isSpread {
+				spreadCount++
+			}
 		} else if effects.Now.Sub(owner.roundTime) <= quorum.MaxWatchReadInterval { // A rare change slows no later hint.
 			t.delayedCount++
 		}

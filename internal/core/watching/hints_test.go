@@ -23,7 +23,7 @@ func startWatchingHosts(t *testing.T, hostCount int) (*fixture, []*testHost) {
 	return f, hosts
 }
 
-func TestR6RareChangeIsHintedToAllHostsOverAQuarterSecond(t *testing.T) {
+func TestR6RareChangeIsHintedToAllHostsOverHalfASecond(t *testing.T) {
 	f, hosts := startWatchingHosts(t, 10000)
 	f.executeBlock(node.Changes{}, testKey)
 	f.runRound()
@@ -32,7 +32,7 @@ func TestR6RareChangeIsHintedToAllHostsOverAQuarterSecond(t *testing.T) {
 		hintCount += host.hintCount
 	}
 	require.Equal(t, len(hosts)+maxRoundSubscriberCount, hintCount) // Each subscription starts with a hint.
-	for range roundsPerSecond / 4 {
+	for range roundsPerSecond / 2 {
 		f.runRound()
 	}
 	for _, host := range hosts {

@@ -43,6 +43,8 @@ type Subscriber struct {
 	pacer        quorum.Pacer
 	// roundTime is that of the latest round in which it was due.
 	roundTime time.Time
+	// isSpread reports that it waits because of a topic with many subscriptions.
+	isSpread bool
 	summary   checkSummary
 }
 

@@ -129,6 +129,7 @@ func (t *Tracker) markPending(entry *subscription) {
 	owner := entry.subscriber
 	entry.moveTo(&owner.pending)
 	if owner.summary.isValid = false; !owner.isWaiting {
+		owner.isSpread = entry.topic.subscriptionCount > maxRoundSubscriberCount
 		owner.isWaiting, t.waitingSubscribers = true, append(t.waitingSubscribers, owner)
 	}
 }
