@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
 // On a wide-area network the farthest members answer after the quorum, so their answers cost packets and CPU time and
@@ -81,9 +83,28 @@ func (h *Host) widenFrameIfDue(frame *readFrame) {
 		return
 	}
 	frame.wideningTime = time.Time{}
+	if missing := frame.firstMembers &^ frame.round.GetAnsweredMembers(); missing != 0 && frame.round.HasChangingKey() {
+		h.repeatFrame(frame, missing)
+		return
+	}
 	frame.round.ReplaceSilentSource()
 	frame.round.AskMembers(len(h.links), frame.message.MinSequence)
 	h.advanceReadFrame(frame, false)
+}
+
+// repeatFrame asks all members in a new frame. A further member would answer as of a later block than the others'
+// updates cover, so widening would cost a second round. Whichever frame settles a read first completes it.
+func (h *Host) repeatFrame(frame *readFrame, missing quorum.MemberSet) {
+	if missing.GetCount() <= h.members.GetFaultCount() {
+		for member := range missing.All() {
+			frame.selector.PenalizeLag(h.now, member)
+		}
+	}
+	h.releaseReads(frame, func(o *Operation) {
+		h.statistics.WidenedReadCount++
+		o.read.wasRetried = true
+		o.returnToQueue()
+	})
 }
 
 // judgeFirstMembers takes a settled frame, and penalizes the members that others had to replace. A Byzantine member

@@ -176,6 +176,11 @@ func (r *ReadRound) HandleAnswer(answer *wire.FrameAnswer) error {
 	return nil
 }
 
+// HasChangingKey reports that an answer has announced updates.
+func (r *ReadRound) HasChangingKey() bool {
+	return slices.ContainsFunc(r.members, func(state roundMember) bool { return state.updateSequence != 0 })
+}
+
 // ExpectsUpdate reports whether the member has announced a further update.
 func (r *ReadRound) ExpectsUpdate(member int) bool { return r.updating.Has(member) }
 

@@ -116,3 +116,12 @@ func TestDistantWriteGetsOneRecordFromEachMember(t *testing.T) {
 	require.NoError(t, s.RunFor(500*time.Millisecond))
 	require.Equal(t, 7, recordCount)
 }
+
+func TestChangingKeyIsReadOnTimeWhenANearMemberPauses(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.scheduleEvery(5*time.Millisecond, func() { s.Put(0) })
+	require.NoError(t, s.RunFor(time.Second))
+	s.Pause(2)
+	read := s.Get(0)
+	require.NoError(t, s.RunUntil(135*time.Millisecond, func() bool { return read.Result != nil }))
+}
