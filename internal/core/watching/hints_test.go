@@ -17,7 +17,7 @@ func startWatchingHosts(t *testing.T, hostCount int) (*fixture, []*testHost) {
 	for index := range hosts {
 		hosts[index] = f.addHost(testKey)
 	}
-	for range roundsPerSecond {
+	for range 2 * roundsPerSecond {
 		f.runRound()
 	}
 	return f, hosts

@@ -17,6 +17,7 @@ import (
 func (s *watchSet) runPolls(ctx context.Context) {
 	timer := time.NewTimer(rand.N(watchPollInterval)) // Hosts that start together must not poll together.
 	defer timer.Stop()
+	checkTimeout := watchCheckTimeout
 	for {
 		select {
 		case <-timer.C:
@@ -25,12 +26,13 @@ func (s *watchSet) runPolls(ctx context.Context) {
 		}
 		timer.Reset(quorum.AlignPollDelay(time.Now(), watchPollInterval))
 		s.forgetHints((*quorum.HintTally).ForgetAll) // The poll covers the true ones, and a false one must not last.
-		s.scheduleLatestReads(s.checkWatches(ctx))
+		s.scheduleLatestReads(s.checkWatches(ctx, &checkTimeout))
 	}
 }
 
-// checkWatches moves the cursors of the watches that q members state to be unchanged, and returns the others.
-func (s *watchSet) checkWatches(ctx context.Context) (unconfirmed []*Watch) {
+// checkWatches moves the cursors of the watches that q members state to be unchanged, and returns those that must
+// be read. It adjusts timeout for the next check.
+func (s *watchSet) checkWatches(ctx context.Context, timeout *time.Duration) (unconfirmed []*Watch) {
 	watches := s.getWatches()
 	if len(watches) == 0 {
 		return nil
@@ -41,7 +43,16 @@ func (s *watchSet) checkWatches(ctx context.Context) (unconfirmed []*Watch) {
 		checked[index] = quorum.CheckedWatch{ID: watch.id, FromSequence: watch.readCursor.Sequence}
 	}
 	s.mutex.Unlock()
-	check := s.collectStatuses(ctx, checked)
+	ctx, cancel := context.WithTimeout(ctx, *timeout)
+	defer cancel()
+	check, hasQuorum := s.collectStatuses(ctx, checked)
+	// Reading every watch of every host would keep a slow cluster overloaded for good. One read shows an outage, and the
+	// next check waits longer.
+	if !hasQuorum {
+		*timeout = min(*timeout*2, watchReadTimeout)
+		return watches[:1]
+	}
+	*timeout = max(*timeout*7/8, watchCheckTimeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return slices.DeleteFunc(watches, func(watch *Watch) bool {
@@ -55,22 +66,25 @@ func (s *watchSet) checkWatches(ctx context.Context) (unconfirmed []*Watch) {
 	})
 }
 
-func (s *watchSet) collectStatuses(ctx context.Context, watches []quorum.CheckedWatch) *quorum.WatchCheck {
+// collectStatuses also reports whether q members have replied in time, even with a refusal.
+func (s *watchSet) collectStatuses(ctx context.Context, watches []quorum.CheckedWatch) (*quorum.WatchCheck, bool) {
 	members := s.pool.GetMembers()
 	check, request := quorum.StartWatchCheck(members, watches)
-	ctx, cancel := context.WithTimeout(ctx, watchCheckTimeout)
-	defer cancel()
+	replyCount := 0
 	for call := range s.pool.callVoters(ctx, members, &wire.ClientMessage{Body: &wire.ClientMessage_WatchCheck{WatchCheck: request}}) {
+		if call.Err == nil || clientcore.GetRefusalReason(call.Err) != 0 {
+			replyCount++
+		}
 		if call.Err == nil && call.Epoch != nil && call.Epoch.MemberList == members {
 			check.AddStatus(call.Member, call.Reply.GetWatchStatus())
 		} else {
 			check.AddStatus(call.Member, nil)
 		}
-		if check.IsSettled() {
+		if replyCount >= members.GetQuorumSize() && check.IsSettled() {
 			break
 		}
 	}
-	return check
+	return check, replyCount >= members.GetQuorumSize()
 }
 
 // scheduleLatestReads makes watches read through a block that no saved write follows.

@@ -14,7 +14,7 @@ const (
 	// A host reads for its watches about once per interval of quorum.HintIntervals, after a burst of watchReadBurstCount.
 	watchReadBurstCount = 2
 	// watchPollInterval is the period of the check that needs no hint. An outage is reported within it
-	// plus watchCheckTimeout and watchReadTimeout.
+	// plus watchCheckTimeout, which is the least timeout of a check, and watchReadTimeout.
 	watchPollInterval = 5 * time.Second
 	watchCheckTimeout = 500 * time.Millisecond
 	watchReadTimeout  = 5 * time.Second
