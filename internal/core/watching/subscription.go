@@ -45,7 +45,7 @@ type Subscriber struct {
 	roundTime time.Time
 	// isSpread reports that it waits because of a topic with many subscriptions.
 	isSpread bool
-	summary   checkSummary
+	summary  checkSummary
 }
 
 // subscription is one watch on one connection. It is either in its topic's idle list or in one of its
