@@ -121,7 +121,21 @@ func (h *Host) rankMembers(kind laneKind, order []int) []int {
 	if home := h.FindOwnMember(); home >= 0 && near.Has(home) { // Its results cross no link between companies.
 		order, near, usable = append(order, home), near&^(1<<home), usable&^(1<<home)
 	}
-	return selector.RankMembers(selector.RankMembers(order, h.now, near, h.reads.firstSpareSource), h.now, usable&^near, h.reads.firstSpareSource)
+	order = selector.RankMembers(order, h.now, near, h.selectNearSource(near))
+	return selector.RankMembers(order, h.now, usable&^near, h.reads.firstSpareSource)
+}
+
+// selectNearSource spreads the hosts about evenly over near. Counting on from firstSpareSource would give the first of
+// two adjacent members nearly all.
+func (h *Host) selectNearSource(near quorum.MemberSet) int {
+	skippedCount := h.reads.firstSpareSource % max(1, near.GetCount())
+	for member := range near.All() {
+		if skippedCount == 0 {
+			return member
+		}
+		skippedCount--
+	}
+	return 0
 }
 
 // sendReadFrame sends the waiting reads to every usable member. first is the result of peekOperation.
