@@ -6,6 +6,7 @@ So a model tester followed the manual without the source, on commit e5177182. Al
 **What passed.** The set-up of four companies, onboarding, a gateway, the replacement of a member, and a restore after the loss of two replicas and one issuer.
 Each of 6d4d89d, 508d104 and c46f172 founded a cluster with 2,000 keys, a value of 1 MiB, deleted and destroyed versions, grants, a block and a revocation.
 After the upgrade, reads and denials were the same. The earlier receipts, backup, audit export, enrollment token and `dev` directory were accepted, and the backup restored.
+The upgrades and the way back passed again on commit 4dd9f73e.
 
 | Where the manual or the product failed the tester | Change |
 |---|---|
