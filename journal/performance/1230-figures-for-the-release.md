@@ -29,6 +29,28 @@ Thousands of op/s, and a server's CPU µs per operation. Steal was at most 0.4.
 
 So saturation on loopback is about a tenth below c46f172's. etcd's mixed rate varied by 60% without steal, so its best run gives the safest ratio, 1.5.
 
+## The normal rate, two replicas down, and 2,000 hosts
+
+No run had an error or a violation. Steal was under 0.1, except in c46f172's `rivenmoor`: 4.6, 0.8 and 0.2.
+
+| | c46f172 | bfed7c87 | etcd |
+|---|---|---|---|
+| Short `rivenmoor`, reads | 6.5 / 30, 3.1 / 24, 2.8 / 11 | 4.2 / 40, 4.2 / 28, 4.2 / 28 | 7.7 / 23, 8.4 / 23, 7.1 / 16 |
+| Its writes | 23 / 57, 10 / 40, 9.5 / 24 | 15 / 43, 15 / 45, 15 / 49 | 5.4 / 17, 5.9 / 17, 5.1 / 11 |
+| Its late requests | 3, 67, 0 | 108, 9, 31 | 0, 13, 0 |
+| Its cores: a server; all hosts | 2.2; 6.3 to 6.7 | 2.4; 8.7 to 8.8 | 2.1; 5.5 to 5.6 |
+| Short `two-down`, on time, % | 99.979, 99.996, 99.985 | 99.00, 99.43, 99.36 | |
+| Its read p99 | 41, 27, 41 | 98, 68, 73 | |
+| Its cores per replica | 2.16, 2.09, 2.18 | 2.27, 2.24, 2.29 | |
+| Saturation from 2,000 hosts, 1,000 op/s | 77, 84, 84 | 64, 62, 66 | 68, 67, 69 |
+
+In `two-down`, the killed replicas take their gateways with them, and the run has about 1,300 handshakes. Whether the late requests end after that move was not examined.
+
+Single runs at bfed7c87, without steal:
+
+- `rotation`: 99.976% on time, reads 4.3 / 39, writes 15 / 45, 15 handshakes. 138 of the 156 late requests precede the first rotation.
+- A surge from 1,000 hosts, reads and writes: saturation 24,838 op/s; 0.81 and 1.15 of it within 500 ms; 97.6 and 99.4% on time afterwards. From 16 hosts: 59,268; 1.11 and 1.26; 99.9 and 96.3%.
+
 ## Single runs
 
 | Commit | Run | Result | Steal |
@@ -36,7 +58,7 @@ So saturation on loopback is about a tenth below c46f172's. etcd's mixed rate va
 | e5177182 | `rotation` | 99.60% on time; reads 3.6 / 68, writes 19 / 98; 976 handshakes; revocations in 27 and 18 ms. Replicas used 2.67 of 3 cores, and the hosts 9.3 of 11 | 0.1 |
 | e5177182 | `heal` | On time 1.3 s after a quorum returned, and 0.9 s after a minority did | 0.1 |
 | e5177182 with [1232](1232-large-values-through-a-gateway.md) | `recovery` | Two paused primaries 0.9 s; reconnect 1.7 s; restart of all 8.2 s; wiped replica 17.8 s; 461 refusals | 0.1 |
-| The same | `rivenmoor` for 20 s, with `POSIX_FADV_DONTNEED` on all value files every 0.1 s | No refusal; 77.1% on time; reads 36 / 443. State 1,847 MiB, WAL 131, audit 190, for 1,293 MiB of names and values, computed from the workload | 0.7 |
+| The same | `rivenmoor` for 20 s, with `POSIX_FADV_DONTNEED` on all value files every 0.1 s | No refusal; 77.1% on time; reads 36 / 443. State 1,847 MiB, WAL 131, audit 190, for 1,291 MiB of names and values, computed from the workload | 0.7 |
 | e5177182 | `LonePage` | Page / get in µs: 2,080 / 926, 2,162 / 1,060, 2,029 / 1,092 before a checkpoint; 1,591 / 1,046, 1,606 / 931, 1,532 / 928 after | 0 |
 | a313561f | `LoginBurst` | 883 hosts/s paced, 688 at once; 5.4 and 5.5 kB per host at a replica | 0 |
 | a313561f | `DataKeyBurst` | 8,915 hosts/s paced, 1,723 at once; a replica's CPU time per host rose from 68 to 750 µs | 0 |
