@@ -20,7 +20,6 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [1120-full-fleet-on-separate-machines](1120-full-fleet-on-separate-machines.md) | The full local fleet on separate machines |
 | [1220-a-replica-with-a-large-fleet](1220-a-replica-with-a-large-fleet.md) | Caches, collections and the scheduler at 200,000 sessions |
 | [1222-gateways-on-loopback](1222-gateways-on-loopback.md) | Fewer packets on short links, and whom a near host asks |
-- [1200 The whole consortium on separate machines](1200-the-consortium-on-separate-machines.md)
 | [1200-the-consortium-on-separate-machines](1200-the-consortium-on-separate-machines.md) | The whole consortium on separate machines |
 | [1230-figures-for-the-release](1230-figures-for-the-release.md) | Every run behind the targets, against c46f172, 8a5cf40 and etcd |
 | [1231-figures-of-earlier-releases](1231-figures-of-earlier-releases.md) | Figures that the performance page no longer holds |
