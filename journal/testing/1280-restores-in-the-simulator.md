@@ -40,3 +40,6 @@ confirmation, before the receipt, so a correct read could still answer "not admi
 
 These seeds later got one random stream per component, so the numbers above no longer replay those runs. Earlier seeds and
 the scripts keep the shared stream, because the regression seeds would otherwise change.
+
+Seed 2100002950 sent a replica with an intact disk into recovery. A start on a wrong directory had asked for new keys, because it counted the member that was absent
+from the restore toward the quorum that would order them. A directed script shows that request, and members without a key no longer count. The seed itself no longer replays.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -174,7 +175,14 @@ func (n *Node) rotateKeys() {
 // hasVotingQuorum reports whether the others can order a recovering replica's keys without it. If not, its
 // command could wait until the right disk is back, which lacks those keys. So at most f such commands wait (C5).
 func (n *Node) hasVotingQuorum() bool {
-	return n.core.CountMembers(func(status *wire.Status) bool { return status.IsSynchronized && !status.IsRecovering }) >= n.members.GetQuorumSize()
+	voterCount := 0
+	for member, status := range n.core.GetCountedStatuses() {
+		isReady := status.GetIsSynchronized() && !status.GetIsRecovering()
+		if isReady && membership.CanVote(n.getEpoch().GetMemberKeys(member)) {
+			voterCount++
+		}
+	}
+	return voterCount >= n.members.GetQuorumSize()
 }
 
 func (n *Node) submitInstallKeys(generation uint64) {
