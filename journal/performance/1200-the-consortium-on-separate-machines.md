@@ -40,6 +40,22 @@ The pattern is the same each time. Each host's reaction is right for a fault of 
 | Two blocks per round trip instead of four | Each block costs a read of a changing key one update | By calculation, 5 ms per write |
 | Hints for a widely watched key are spread over 0.5 s; a failed check reads one watch; a read of a changing key is repeated if a near member is late; moved hosts share the near members | Traces of late requests; none was measured alone | T18's 250 ms is out of reach |
 
+## Probes sustain an overload
+
+A model tester then found a collapse that needs no cluster: 560 nearly idle hosts, seven replicas and eight gateways on four cores, and three replicas paused for 10 s. A host whose channels are slow probes each of
+them through each gateway every 2 s, and every failover starts that backoff again. I ran the variants at the same time on separate cores of a busy machine, and sampled for 40 s after the pause.
+
+| Variant | TCP segments a second at the end; 15,000 before | Back to that order after |
+|---|---|---|
+| e923a973 | 99,500 and 90,500, as in the tester's two runs | Never |
+| Probes double up to 32 s | 28,600 and 91,100 | 30 s, and never |
+| The same, with every large fleet paced like 10,000 hosts | 21,700 | 35 s |
+| Probes at 0.25, 2, 16 and 32 s, and a failover keeps the backoff | 22,700 | 20 s |
+| The same, and the backoff ends only after 8 quiet seconds | 25,200 | 15 s |
+
+I had blamed the dials, but slower dials gained nothing. I took the fourth row with a limit of 16 s. The fifth differs by one sample, and would delay more real failovers.
+In the simulator, a host sends 84 probes instead of 406 in 15 s of an overload, and the longest bypass of Byzantine gateways stays at 10.4 s. Twenty seconds is still slow, so the known issue stays.
+
 ## Runs with faults
 
 | Run | Result |

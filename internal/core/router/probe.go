@@ -52,7 +52,7 @@ func (c *memberChannel) sendProbe(p *path) {
 	r.statistics.ProbeCount++
 	c.stream.SendProbe(p.gateway.getSink(), p.address, 0)
 	p.probeNumber, p.probeTime = c.stream.GetLastSentNumber(), r.now
-	p.probeInterval = min(max(2*p.probeInterval, minProbeInterval), maxProbeInterval)
+	p.probeInterval = max(r.growProbeInterval(p.probeInterval), minProbeInterval)
 }
 
 // compareGateways probes the candidates of a failing or slow channel, and moves it if a probe overtakes the awaited echo.
@@ -108,7 +108,8 @@ func (p *path) hasAnswerSince(sendTime time.Time) bool {
 	return p.probeRoundTrip != 0 && !p.answeredProbeTime.Before(sendTime)
 }
 
-// failOver also ends the backoff of the probes, since p may be Byzantine too.
+// failOver also ends the backoff of the probes, since p may be Byzantine too. In a large fleet it does not, because the
+// queues of an overload cause failovers too.
 func (c *memberChannel) failOver(p *path) {
 	r := c.router
 	r.statistics.FailoverCount++
@@ -116,7 +117,9 @@ func (c *memberChannel) failOver(p *path) {
 		c.extraTransferDelay += maxTransferDelay
 	}
 	r.penalizePath(c.current)
-	c.attachRoute(p)
+	if c.attachRoute(p); r.hostCount > 0 {
+		return
+	}
 	for _, other := range c.paths {
 		other.probeInterval = 0
 	}

@@ -125,3 +125,29 @@ func TestChangingKeyIsReadOnTimeWhenANearMemberPauses(t *testing.T) {
 	read := s.Get(0)
 	require.NoError(t, s.RunUntil(135*time.Millisecond, func() bool { return read.Result != nil }))
 }
+
+// Each slow channel is probed through each gateway. At a small fleet's rate, that would sustain the overload.
+func TestHostOfALargeFleetProbesRarelyDuringAnOverload(t *testing.T) {
+	s := startLargeFleet(t, 2)
+	tamperWithAllGateways(s, buildDelay(300*time.Millisecond, 300*time.Millisecond))
+	require.NoError(t, s.RunFor(30*time.Second))
+	probeCount := getProbeCount(s.clients[1])
+	require.NoError(t, s.RunFor(15*time.Second))
+	pathCount := uint64(len(s.companies) * len(s.listGateways()))
+	require.LessOrEqual(t, getProbeCount(s.clients[1])-probeCount, 2*pathCount)
+	tamperWithAllGateways(s, nil)
+	require.NoError(t, s.RunFor(time.Second))
+	require.Zero(t, measureRequests(t, s, time.Second).recoveryTime)
+}
+
+func TestHostOfALargeFleetLeavesAGatewayThatPausesAfterAnOverload(t *testing.T) {
+	s := startLargeFleet(t, 1)
+	s.scheduleEvery(100*time.Millisecond, func() { s.Get(0) })
+	tamperWithAllGateways(s, buildDelay(300*time.Millisecond, 300*time.Millisecond))
+	require.NoError(t, s.RunFor(3*time.Second))
+	tamperWithAllGateways(s, nil)
+	require.NoError(t, s.RunFor(time.Second))
+	s.gateways[0].running.pause()
+	read := s.Get(0)
+	require.NoError(t, s.RunUntil(time.Second, func() bool { return read.Result != nil }))
+}

@@ -56,11 +56,13 @@ func TestC5EmptyDirectoryAfterRestoreDoesNotOutdateTheRightDisk(t *testing.T) {
 	require.NoError(t, s.Converge())
 }
 
-// The absent member has no key, so the command would be ordered only after the right disk is back, which lacks its keys.
+// The absent member has no key, so the command would wait for the right disk, which lacks the requested keys.
 func TestC5WrongDirectoryAfterRestoreRequestsNoKeysWithoutQuorum(t *testing.T) {
 	s, absentMember := restoreWithAbsentMember(t)
 	approver, commandCount := (absentMember+1)%4, 0
-	dropMessages(s, func(packet Packet) bool { return packet.From == absentMember && isMessageKind(packet, "own_request", "forward") })
+	dropMessages(s, func(packet Packet) bool {
+		return packet.From == absentMember && isMessageKind(packet, "own_request", "forward")
+	})
 	require.NoError(t, s.RunFor(2*time.Second))
 	observeMessages(s, func(packet Packet) {
 		if packet.From == approver && packet.Message.GetOwnRequest() != nil {
