@@ -1,6 +1,6 @@
 # Figures for the release with gateways
 
-Each series ran on a new, otherwise idle 32-core virtual machine (AMD EPYC). Builds alternate, the older first. No run is omitted. *Steal* is in cores; latencies are p50 / p99 in ms.
+Each series ran on a new, otherwise idle 32-core virtual machine (AMD EPYC). Builds alternate, the older first. No run was discarded. *Steal* is in cores; latencies are p50 / p99 in ms.
 *Short* means 400,000 keys and 20,000 sessions for 20 s. "a313561f" was measured just before its last rebase.
 
 ## Against the first working version
@@ -50,6 +50,50 @@ Single runs at bfed7c87, without steal:
 
 - `rotation`: 99.976% on time, reads 4.3 / 39, writes 15 / 45, 15 handshakes. 138 of the 156 late requests precede the first rotation.
 - A surge from 1,000 hosts, reads and writes: saturation 24,838 op/s; 0.81 and 1.15 of it within 500 ms; 97.6 and 99.4% on time afterwards. From 16 hosts: 59,268; 1.11 and 1.26; 99.9 and 96.3%.
+
+## Mixed faults
+
+`rivenmoor-faults` with all its 120 s and faults, but 400,000 keys and 20,000 sessions to shorten the set-up. No run had a violation, and each had four view changes.
+
+| Commit | On time, % | Reads | Writes | Longest stalls, ms | Hosts' cores | Generator lag p99 | Steal |
+|---|---|---|---|---|---|---|---|
+| c46f172 | 99.70 | 5.0 / 53 | 15 / 64 | 41, 116 | 6.2 | 5 | 0.4 |
+| 4dd9f73e | 97.23 | 5.2 / 173 | 20 / 188 | 95, 117 | 8.9 | 15 | 0 |
+| c46f172 | 99.97 | 3.3 / 16 | 11 / 31 | 8, 118 | 5.8 | 0.7 | 0 |
+| 4dd9f73e | 97.24 | 4.9 / 717 | 19 / 805 | 177, 182 | 8.8 | 231 | 0 |
+| c46f172 | 99.90; 2 refusals | 3.7 / 31 | 12 / 41 | 8, 118 | 6.0 | 1 | 0 |
+| 4dd9f73e | 99.00 | 5.3 / 97 | 20 / 112 | 29, 132 | 8.9 | 8 | 0.1 |
+
+**This is a regression.** The worst seconds of each run of 4dd9f73e are the last ones of the eclipse, 112 to 115, with up to 30,000 late reads each. The killed primary costs 2,600 to 3,600 requests, and almost none
+at c46f172. In the first run, about a third of the writes stayed late from the slow primary until the eclipse. The hosts have only 2 spare cores, which may contribute. No cause was established.
+
+## Floods
+
+At 4dd9f73e, with at most 0.3 stolen cores and no error. Get p99 / put p99 / revocation in ms. The other 12 cases were not run.
+
+- A company: transactions 9 / 42 / 379, large puts 14 / **535** / 836, small puts 12 / 43 / 514, lists 9 / 24 / 335, large reads 7 / 29 / 879, small reads 7 / 20 / 443.
+- 128 clients: lists 12 / 28 / 60.
+- Without the library: reads 8 / 26 / 24, marked reads 18 / 35 / 23, lists 10 / 31 / 20, writes 15 / **311** / 58, invalid writes 10 / **139** / 23, control messages 6 / 20 / 37, handshakes 7 / 18 / 26.
+
+## Single operations
+
+The performance page has the medians. These are the slowest of the three runs, in ms, with c46f172's in parentheses. Steal was at most 0.4.
+
+| Operation | Go client, CLI, agent |
+|---|---|
+| get, 64 B; 1 MiB | 0.63 (0.69), 30 (29), 1.1 (1.0); 7.0 (7.3), 39 (39), 8.4 (8.5) |
+| put, 64 B; 1 MiB | 4.6 (4.6), 37 (36), 6.3 (6.3); 32 (20), 79 (66), 42 (36) |
+| Transaction, 2 keys; 256 keys | 4.6 (4.5), 35 (37); 7.8 (7.1), 41 (43) |
+| List of 1,000,000 names | 1,734 (3,127), 2,162 (3,319), 1,802 (3,030) |
+
+| Command | The inputs of the performance page, in its order |
+|---|---|
+| `kv import` | 45 (33), 199 (167), 1,387 (1,110), 1,447 (828) |
+| `kv export` | 43 (38), 156 (153), 1,132 (1,045), 737 (670) |
+| `backup create` | 99 (88), 2,320 (1,654), 665 (430) |
+| `restore apply` | 114 (109), 355 (263), 239 (215) |
+
+So the medians of the gets are within or near c46f172's range, and those of large puts and imports are not.
 
 ## Single runs
 
