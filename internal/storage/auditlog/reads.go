@@ -244,6 +244,10 @@ func (r *Recorder) encodeBuffer(buffer *readBuffer) {
 		if int(record.member) >= len(r.readStreams) {
 			r.addReadStreams()
 		}
+		if int(record.member) >= len(r.readStreams) { // A write can be in the block that adds its member.
+			r.reads.droppedCount.Add(1)
+			continue
+		}
 		if own := r.readStreams[record.member]; !r.countRepeat(own, &read) {
 			r.storeRead(own, &read)
 		}
