@@ -63,3 +63,4 @@ In the simulator, a host sends 84 probes instead of 406 in 15 s of an overload, 
 | A quarter of `consortium` in 460 s, before most changes; one generator machine had 40 to 50% steal | Worst share 89.6%; no violation in 8.46 million operations. The stalled hosts' writes reached the members seconds apart, and V5 replaced ten correct primaries (1212) |
 | `consortium-local`, whole, with 8 gateways, a traced build shortly before 4dd9f73e | The performance page has it. Neither the primary with a slow disk nor the slow Byzantine one was replaced: only two members suspected the first. The simulator repeats that with saturated backups. The largest company's moved hosts all took their results from one member, which 4dd9f73e changes |
 | A quarter of `consortium` at 4dd9f73e, stopped after 100 s | One generator machine lost 3.6 of its 8 cores, so 12% of the largest company's requests were sent late. Every other company had at least 99.83%. I moved those generators and started again |
+| The same, for 30 minutes | The performance page has it. Worst shares by phase: steady 99.95, read burst 100.00, login burst 98.98, site loss 99.87, gray failures 99.66, Byzantine 99.70, mass rotation 71.56%. Two machines were lost, so I merged the rest with the check for missing processes turned off. Its 14 violations are 13 timeouts waiting for org7's replica, and the missing record of that replica's planned kill. The slow disk made requests late for 11 s |
