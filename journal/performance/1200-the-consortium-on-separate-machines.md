@@ -64,3 +64,11 @@ In the simulator, a host sends 84 probes instead of 406 in 15 s of an overload, 
 | `consortium-local`, whole, with 8 gateways, a traced build shortly before 4dd9f73e | The performance page has it. Neither the primary with a slow disk nor the slow Byzantine one was replaced: only two members suspected the first. The simulator repeats that with saturated backups. The largest company's moved hosts all took their results from one member, which 4dd9f73e changes |
 | A quarter of `consortium` at 4dd9f73e, stopped after 100 s | One generator machine lost 3.6 of its 8 cores, so 12% of the largest company's requests were sent late. Every other company had at least 99.83%. I moved those generators and started again |
 | The same, for 30 minutes | The performance page has it. Worst shares by phase: steady 99.95, read burst 100.00, login burst 98.98, site loss 99.87, gray failures 99.66, Byzantine 99.70, mass rotation 71.56%. Two machines were lost, so I merged the rest with the check for missing processes turned off. Its 14 violations are 13 timeouts waiting for org7's replica, and the missing record of that replica's planned kill. The slow disk made requests late for 11 s |
+
+## The last run, and what is left
+
+The whole fleet ran again at 43a263c7; the performance page has the table. It now recovers within 10 s when the load drops, where run 7 had not after 60 s. Several changes lie between the two.
+Its capacity is no higher, and a revocation hurt at 36,500 op/s, so run 7's ramp had made me too hopeful. At 73,000, the three replicas that I looked at used 5 of their 8 cores and 8 GB,
+and one of them sent 690 Mbit/s. One generator machine lost 1.4 cores to steal, and sent requests up to 47 s late.
+
+I would next spread a revocation's new data keys over time, and then reduce the cost of a read: at 10,000 hosts nearly every read is a frame of its own.
