@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -26,6 +27,8 @@ type restoreRecord struct {
 	Sequence   uint64 `json:"sequence"`
 	// NumberFloor is below every new version number.
 	NumberFloor uint64 `json:"number_floor"`
+	// ProtocolVersion is that of the restored cluster.
+	ProtocolVersion uint32 `json:"protocol_version"`
 	// Revocations holds, by approver, the revocations that the source lacks.
 	Revocations map[string][]string `json:"revocations,omitempty"`
 	// Withdrawals holds, by approver, the other withdrawals of trust that the source lacks.
@@ -44,8 +47,18 @@ type restoreRecord struct {
 func newRestoreRecord(plan *membership.RestorePlan) restoreRecord {
 	return restoreRecord{
 		PlanDigest: plan.Digest.String(), Sequence: plan.Sequence, NumberFloor: plan.GetNumberFloor(),
-		Revocations: map[string][]string{}, Withdrawals: map[string][]string{},
+		ProtocolVersion: plan.GetRules().GetProtocolVersion(),
+		Revocations:     map[string][]string{}, Withdrawals: map[string][]string{},
 	}
+}
+
+// formatProtocolVersion returns a line of text if the restored cluster lacks this build's latest rules.
+func (r *restoreRecord) formatProtocolVersion() string {
+	if r.ProtocolVersion == rules.MaxProtocolVersion {
+		return ""
+	}
+	return fmt.Sprintf("The restored cluster runs protocol version %d, even if the companies switched after the source. "+
+		"Once it serves, have them run `heptad proposal protocol %d`.\n", r.ProtocolVersion, rules.MaxProtocolVersion)
 }
 
 // addStatement returns the lines of text for an approver's statement, which may be nil.
@@ -145,8 +158,9 @@ under the latest member list in the company's trust files and on its stopped rep
 		}
 		record := newRestoreRecord(plan)
 		record.Source, record.StateDigest = source.GetPath(), source.StateDigest
-		return call.printResult(record, "Plan %s restores %s to sequence %d of %s, with member list version %d. Later writes are lost. It needs %d approvals."+
+		return call.printResult(record, "%sPlan %s restores %s to sequence %d of %s, with member list version %d. Later writes are lost. It needs %d approvals."+
 			"\nstate digest: %s",
+			record.formatProtocolVersion(),
 			plan.Digest, record.Source, plan.Sequence, source.Time.Format(time.RFC3339), plan.Members.Version, plan.Members.GetQuorumSize(),
 			record.StateDigest)
 	})
@@ -213,7 +227,7 @@ with --revoke. If that journal is complete, the approval also confirms the compa
 			lines += "In the source, " + restore.FormatChange(suspension) + "\n"
 		}
 		return call.printResult(record, "%sApproved plan %s, which restores to sequence %d of %s.",
-			lines, plan.Digest, plan.Sequence, approval.Source.Time.Format(time.RFC3339))
+			lines+record.formatProtocolVersion(), plan.Digest, plan.Sequence, approval.Source.Time.Format(time.RFC3339))
 	})
 }
 
@@ -277,6 +291,6 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 		return call.printResult(record, "%s%s to sequence %d. New versions continue above %d.\n"+
 			"If this company has replaced a wrapping key or its root since then, repeat `heptad company publish-keys` and `rewrap` once the cluster serves,\n"+
 			"and have the owners of the namespaces that are granted to it run `rewrap` afterwards.\ncluster ID: %s",
-			withdrawalLines, verb, plan.Sequence, record.NumberFloor, record.ClusterID)
+			withdrawalLines+record.formatProtocolVersion(), verb, plan.Sequence, record.NumberFloor, record.ClusterID)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -17,6 +18,10 @@ import (
 type statusRecord struct {
 	client.ClusterStatus
 	Members []memberStatusRecord `json:"members"`
+	// ProtocolVersion is the one in force, or 0 if no quorum has answered.
+	ProtocolVersion uint32 `json:"protocol_version"`
+	// DueProtocolVersion is a later version that the replica of every member supports, or 0.
+	DueProtocolVersion uint32 `json:"due_protocol_version,omitempty"`
 	// CheckError is why the members' answers could not be compared.
 	CheckError string `json:"check_error,omitempty"`
 }
@@ -84,6 +89,11 @@ func buildStatusRecord(ctx context.Context, session *client.Session, status clie
 		record.CheckError = client.ErrNoQuorum.Error()
 	} else if err := session.CheckMembers(ctx); err != nil {
 		record.CheckError = err.Error()
+	} else if governance, err := session.GetGovernance(ctx); err == nil {
+		record.ProtocolVersion = governance.ProtocolVersion
+		if supported := findCommonProtocolVersion(status.Members); supported > record.ProtocolVersion {
+			record.DueProtocolVersion = supported
+		}
 	}
 	counters := session.GetClient().GetMemberCounters()
 	for index, member := range status.Members {
@@ -94,6 +104,17 @@ func buildStatusRecord(ctx context.Context, session *client.Session, status clie
 		}
 	}
 	return record
+}
+
+// findCommonProtocolVersion returns the highest version that all members' replicas support, or 0 if one is unreachable.
+func findCommonProtocolVersion(members []client.MemberStatus) uint32 {
+	version := uint32(math.MaxUint32)
+	for _, member := range members {
+		if member.Standing != client.StandingRemoved {
+			version = min(version, member.MaxProtocolVersion)
+		}
+	}
+	return version
 }
 
 func formatStatus(status statusRecord) string {
@@ -138,6 +159,11 @@ func formatStatus(status statusRecord) string {
 			fmt.Fprintf(&notes, "\n%s: PROOF: its key %.12s signed conflicting proposals in epoch %d, view %d. The signatures are verified; --json prints them",
 				member.Company, proof.PublicKey, proof.Epoch, proof.View)
 		}
+	}
+	if status.DueProtocolVersion != 0 {
+		fmt.Fprintf(&notes, "\nThe cluster runs protocol version %d, and every replica supports %d. "+
+			"To switch, have %d companies run `heptad proposal protocol %[2]d`",
+			status.ProtocolVersion, status.DueProtocolVersion, status.QuorumSize)
 	}
 	if status.CheckError != "" {
 		fmt.Fprintf(&notes, "\nThe members' answers were not compared: %s", status.CheckError)

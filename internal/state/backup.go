@@ -38,14 +38,22 @@ func (e *executor) executeRequestCheckpoint(record *wire.MembershipRecord) wire.
 type Summary struct {
 	ClusterID wire.Digest
 	Time      time.Time
-	// Sequence and BlockDigest are those of the last block. Epoch and Members are those of the next.
+	// Sequence and BlockDigest are those of the last block. Epoch, Members and Rules are those of the next.
 	Sequence    uint64
 	BlockDigest wire.Digest
 	Epoch       *membership.Epoch
 	Members     *membership.MemberList
+	Rules       rules.Revision
 }
 
-// ReadSummary describes the state in source, and fails if this build cannot execute on it.
+// readSupportedSummary is ReadSummary, but fails if this build cannot execute on the state.
+func readSupportedSummary(source mvcc.Reader) (Summary, error) {
+	summary, err := ReadSummary(source)
+	return summary, errors.Join(err, summary.Rules.CheckSupport())
+}
+
+// ReadSummary describes the state in source. It accepts later rules than this build's, so that a backup job need not be
+// upgraded before the replicas.
 func ReadSummary(source mvcc.Reader) (Summary, error) {
 	records, message := &recordReader{rules: rules.Current, source: source}, &wire.Epoch{}
 	head := records.loadHead()
@@ -60,11 +68,14 @@ func ReadSummary(source mvcc.Reader) (Summary, error) {
 	clusterID, clusterErr := wire.ParseDigest(head.ClusterId)
 	blockDigest, blockErr := wire.ParseDigest(head.BlockDigest)
 	members, membersErr := membership.DecodeMemberList(encodedMembers)
-	if err := errors.Join(getNextRules(head).CheckSupport(), clusterErr, blockErr, membersErr); err != nil {
+	if err := errors.Join(clusterErr, blockErr, membersErr); err != nil {
 		return Summary{}, err
 	}
 	epoch, err := membership.DecodeEpoch(encodedEpoch, clusterID, members)
-	return Summary{ClusterID: clusterID, Time: time.Unix(0, head.TimeNs), Sequence: head.Sequence, BlockDigest: blockDigest, Epoch: epoch, Members: members}, err
+	return Summary{
+		ClusterID: clusterID, Time: time.Unix(0, head.TimeNs), Sequence: head.Sequence, BlockDigest: blockDigest,
+		Epoch: epoch, Members: members, Rules: getNextRules(head),
+	}, err
 }
 
 // PersistHead persists the pending checkpoints, and then the head unless it is a checkpoint. No replica

@@ -187,8 +187,10 @@ func (f *fixture) countRecords(table byte) (count int) {
 	view, err := f.machine.GetDatabase().Acquire(mvcc.Latest)
 	require.NoError(f, err)
 	defer view.Release()
-	require.NoError(f, view.Scan([]byte{table}, []byte{table + 1}, func(_, _ []byte) bool {
-		count++
+	require.NoError(f, view.Scan([]byte{table}, []byte{table + 1}, func(key, _ []byte) bool {
+		if !isRestoreGuard(key) {
+			count++
+		}
 		return true
 	}))
 	return count

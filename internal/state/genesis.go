@@ -9,10 +9,11 @@ import (
 func (m *Machine) commitGenesis() error {
 	genesis, epoch := m.genesis.Message, m.genesis.Epoch
 	e := m.newExecutor(epoch, nil, nil, &wire.HeadRecord{
-		FormatVersion: wire.FormatVersion,
-		ClusterId:     m.genesis.ClusterID[:],
-		BlockDigest:   m.genesis.ClusterID[:],
-		TimeNs:        genesis.TimeNs,
+		FormatVersion:   wire.FormatVersion,
+		ClusterId:       m.genesis.ClusterID[:],
+		BlockDigest:     m.genesis.ClusterID[:],
+		TimeNs:          genesis.TimeNs,
+		ProtocolVersion: genesis.ProtocolVersion,
 	})
 	record := &wire.MembershipRecord{RateLimitTimesNs: make([]int64, epoch.GetMemberCount())}
 	if m.genesis.Restore != nil { // Nobody votes in this state. It only lets an empty disk fetch a snapshot.

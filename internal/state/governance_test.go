@@ -103,7 +103,7 @@ func TestM9InvalidChangesFailAtTheirFirstApproval(t *testing.T) {
 		"same root":            buildRootReplacement(f.Companies[1].BuildEntry(f.now)),
 		"three voters":         buildRemoval("org2"),
 		"unknown company":      buildRemoval("org9"),
-		"protocol in force":    buildProtocolChange(1),
+		"protocol in force":    buildProtocolChange(rules.MaxProtocolVersion),
 		"name":                 editEntry(func(entry *wire.CompanyEntry) { entry.Member.Name = "org/5" }),
 		"foreign trust domain": editEntry(func(entry *wire.CompanyEntry) { entry.Member.TrustDomain = "org1.example" }),
 		"wrong trust domain":   editEntry(func(entry *wire.CompanyEntry) { entry.Member.TrustDomain = "other.example" }),
@@ -119,7 +119,7 @@ func TestM9InvalidChangesFailAtTheirFirstApproval(t *testing.T) {
 		require.Equal(t, wire.Code_CODE_INVALID, f.executeBlock(f.signCommand(f.owner, f.buildApproval(f.owner, change)))[0].Code, name)
 	}
 	for index := range uint32(wire.MaxProposalsPerCompany) {
-		f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, f.owner, buildProtocolChange(2+index))
+		f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, f.owner, buildProtocolChange(rules.MaxProtocolVersion+1+index))
 	}
 	f.requireApproval(wire.Code_CODE_TOO_MANY_PROPOSALS, f.owner, buildProtocolChange(99))
 	require.Zero(t, f.machine.GetHead().Epoch.Number)

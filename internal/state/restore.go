@@ -24,7 +24,7 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	restore, floor := genesis.Restore, genesis.Restore.GetNumberFloor()
 	source := database.OpenDurableSnapshot()
 	defer source.Release()
-	summary, err := ReadSummary(source)
+	summary, err := readSupportedSummary(source)
 	if err != nil {
 		return err
 	}
@@ -37,8 +37,10 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 	}
 	e := (&Machine{database: database, genesis: genesis}).newExecutor(genesis.Epoch, nil, nil, nil)
 	e.head, e.rules = e.loadHead(), max(e.rules, restore.Plan.GetRules())
-	if e.rules >= rules.Base { // A restore switches nothing on.
-		e.rules = getNextRules(e.head)
+	if e.rules > summary.Rules {
+		e.head.ProtocolVersion = e.rules.GetProtocolVersion()
+	} else if e.rules >= rules.Base {
+		e.rules = summary.Rules
 	}
 	e.head.ClusterId, e.head.BlockDigest = genesis.ClusterID[:], genesis.ClusterID[:]
 	if restore.Plan.KeepsWithdrawals() {

@@ -57,7 +57,7 @@ func (e *executor) restoreTrust(approved *membership.Restore, previous *membersh
 	}
 	// A signer's record does not say which CA has certified it, so each must send its chain again.
 	e.scanRange([]byte{tableSigner}, []byte{tableSigner + 1}, func(key, value []byte) bool {
-		if record := (&wire.SignerRecord{}); e.decodeRecord(key, value, record) {
+		if record := (&wire.SignerRecord{}); !isRestoreGuard(key) && e.decodeRecord(key, value, record) {
 			e.writes.deleteKey(key)
 			e.addSignerUsage(record.Company, -int64(computeRecordBytes(record.Id)))
 		}

@@ -16,7 +16,7 @@ import (
 
 // openRecords returns a reader of a stored state, which holds the error if that has no member list.
 func openRecords(source mvcc.Reader) *recordReader {
-	summary, err := ReadSummary(source)
+	summary, err := readSupportedSummary(source)
 	return &recordReader{rules: rules.Current, source: source, members: summary.Members, err: err}
 }
 

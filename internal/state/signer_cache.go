@@ -58,6 +58,9 @@ func (r *recordReader) loadSigner(signers *signerCache, publicKey []byte) (ident
 		return identity, true
 	}
 	key := buildKey(tableSigner, publicKey)
+	if isRestoreGuard(key) { // A request can name any bytes as its key.
+		return nil, false
+	}
 	if value, record := r.getBytes(key), (&wire.SignerRecord{}); value != nil && r.decodeRecord(key, bytes.Clone(value), record) {
 		identity = r.members.DecodeIdentity(record, key[1:])
 	}

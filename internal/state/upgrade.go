@@ -13,6 +13,10 @@ import (
 func (e *executor) upgradeRecords() {
 	previous := rules.Revision(e.head.RulesRevision)
 	e.head.RulesRevision = uint32(max(previous, e.rules))
+	// Replicas of v0.4.0 ignore the genesis record's version, so the committed first block overrides it.
+	if e.head.Sequence == 1 || e.rules >= rules.SelectRevision(e.head.ProtocolVersion) {
+		e.head.ProtocolVersion = 0
+	}
 	if previous < rules.Revision1 && e.rules >= rules.Revision1 {
 		e.removeBlockedRecipients()
 		e.removePrivilegedSigners()
@@ -29,6 +33,9 @@ func (e *executor) upgradeRecords() {
 		e.excludeRemovedOwners()
 		e.startDataKeyCount()
 		e.distrustUnknownOrigins()
+	}
+	if previous < rules.Revision4 && e.rules >= rules.Revision4 {
+		e.saveRestoreGuard()
 	}
 }
 

@@ -500,6 +500,7 @@ type Genesis struct {
 	// RestoreApprovals in member list order.
 	RestorePlan      []byte   `protobuf:"bytes,6,opt,name=restore_plan,json=restorePlan,proto3" json:"restore_plan,omitempty"`
 	RestoreApprovals [][]byte `protobuf:"bytes,7,rep,name=restore_approvals,json=restoreApprovals,proto3" json:"restore_approvals,omitempty"`
+	ProtocolVersion  uint32   `protobuf:"varint,8,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"` // Of the first block; 0 means 1. A restored cluster takes it from its plan and source.
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -581,6 +582,13 @@ func (x *Genesis) GetRestoreApprovals() [][]byte {
 		return x.RestoreApprovals
 	}
 	return nil
+}
+
+func (x *Genesis) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 // MemberKeys is one member's voting state within an epoch.
@@ -1125,7 +1133,7 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"\x14rotation_interval_ns\x18\x01 \x01(\x03R\x12rotationIntervalNs\x12)\n" +
 	"\x11max_clock_skew_ns\x18\x02 \x01(\x03R\x0emaxClockSkewNs\x12<\n" +
 	"\x1acheckpoint_interval_blocks\x18\x03 \x01(\x04R\x18checkpointIntervalBlocks\x12:\n" +
-	"\x19checkpoint_interval_bytes\x18\x04 \x01(\x04R\x17checkpointIntervalBytes\"\xa5\x02\n" +
+	"\x19checkpoint_interval_bytes\x18\x04 \x01(\x04R\x17checkpointIntervalBytes\"\xd0\x02\n" +
 	"\aGenesis\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vmember_list\x18\x02 \x01(\fR\n" +
@@ -1136,7 +1144,8 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"parameters\x12\x17\n" +
 	"\atime_ns\x18\x05 \x01(\x03R\x06timeNs\x12!\n" +
 	"\frestore_plan\x18\x06 \x01(\fR\vrestorePlan\x12+\n" +
-	"\x11restore_approvals\x18\a \x03(\fR\x10restoreApprovals\"\xc7\x01\n" +
+	"\x11restore_approvals\x18\a \x03(\fR\x10restoreApprovals\x12)\n" +
+	"\x10protocol_version\x18\b \x01(\rR\x0fprotocolVersion\"\xc7\x01\n" +
 	"\n" +
 	"MemberKeys\x12\x1d\n" +
 	"\n" +

@@ -182,6 +182,7 @@ func (m *Genesis) CloneVT() *Genesis {
 	r.FormatVersion = m.FormatVersion
 	r.Parameters = m.Parameters.CloneVT()
 	r.TimeNs = m.TimeNs
+	r.ProtocolVersion = m.ProtocolVersion
 	if rhs := m.MemberList; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -673,6 +674,9 @@ func (this *Genesis) EqualVT(that *Genesis) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1329,6 +1333,11 @@ func (m *Genesis) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.RestoreApprovals) > 0 {
 		for iNdEx := len(m.RestoreApprovals) - 1; iNdEx >= 0; iNdEx-- {
@@ -2035,6 +2044,9 @@ func (m *Genesis) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3463,6 +3475,25 @@ func (m *Genesis) UnmarshalVT(dAtA []byte) error {
 			m.RestoreApprovals = append(m.RestoreApprovals, make([]byte, postIndex-iNdEx))
 			copy(m.RestoreApprovals[len(m.RestoreApprovals)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5981,6 +6012,25 @@ func (m *Genesis) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RestoreApprovals = append(m.RestoreApprovals, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

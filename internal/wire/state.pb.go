@@ -38,7 +38,8 @@ type HeadRecord struct {
 	OutcomeRecordCount    uint64                 `protobuf:"varint,12,opt,name=outcome_record_count,json=outcomeRecordCount,proto3" json:"outcome_record_count,omitempty"` // The number of the next record of outcomes.
 	RulesRevision         uint32                 `protobuf:"varint,13,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`                  // The highest of any executed block.
 	DiscardCursor         []byte                 `protobuf:"bytes,14,opt,name=discard_cursor,json=discardCursor,proto3" json:"discard_cursor,omitempty"`                   // No DiscardRecord has a lower key. Empty if there is none.
-	ProtocolVersion       uint32                 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`            // Of the next block; 0 means 1.
+	// Of the next block, until that is executed; otherwise 0. v0.4.0 writes no backup of a state in which it exceeds 1.
+	ProtocolVersion uint32 `protobuf:"varint,30,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Under rules revision 1, timers run timer_lag_ns behind time_ns until time_ns reaches timer_lag_end_ns (O8).
 	TimerLagNs          int64  `protobuf:"varint,31,opt,name=timer_lag_ns,json=timerLagNs,proto3" json:"timer_lag_ns,omitempty"`
 	TimerLagEndNs       int64  `protobuf:"varint,32,opt,name=timer_lag_end_ns,json=timerLagEndNs,proto3" json:"timer_lag_end_ns,omitempty"`

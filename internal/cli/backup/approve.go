@@ -68,6 +68,9 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 		if err := errors.Join(c.checkPlan(plan, source), disk.checkLockedBlocks(source)); err != nil {
 			return err
 		}
+		if err := checkRules(plan, disk.getRules(), c.replica.DataDirectory); err != nil {
+			return err
+		}
 		if len(source.Signers) == 0 && options.AcceptedDigest != source.StateDigest {
 			return fmt.Errorf("%w: no quorum certifies the source; confirm it with the other survivors, then pass --accept-uncertified %s", membership.ErrInvalidRestore, source.StateDigest)
 		}

@@ -52,6 +52,8 @@ type Options struct {
 	// ProcessHosts, which only Provision reads, replaces the hosts of gateways and issuers, by names such as
 	// "org1/gateway-1".
 	ProcessHosts map[string]string
+	// HasBaseRules starts a new cluster under protocol version 1, as v0.4.0 did.
+	HasBaseRules bool
 	// EditParameters, if set, may change the genesis parameters of a new cluster.
 	EditParameters func(*wire.Parameters)
 
@@ -117,7 +119,7 @@ func (c *Cluster) load(options Options) error {
 	settings.BasePort = c.ports.basePort
 	c.addCompanies(settings, options)
 	if !c.IsResumed {
-		if err := c.provisionCompanies(settings, options.EditParameters); err != nil {
+		if err := c.provisionCompanies(settings, options); err != nil {
 			return err
 		}
 	}

@@ -146,7 +146,7 @@ func (m manifest) validate() error {
 func formatCompanyName(index int) string { return fmt.Sprintf("org%d", index+1) }
 
 // provisionCompanies takes every company through the steps that it would run on its own machine.
-func (c *Cluster) provisionCompanies(settings manifest, editParameters func(*wire.Parameters)) error {
+func (c *Cluster) provisionCompanies(settings manifest, options Options) error {
 	for _, company := range c.Companies {
 		if _, err := os.Lstat(company.Directory); err == nil {
 			return fmt.Errorf("%w: %s exists, but %s does not", ErrInvalidOptions, company.Directory, manifestFile)
@@ -157,8 +157,8 @@ func (c *Cluster) provisionCompanies(settings manifest, editParameters func(*wir
 		return err
 	}
 	parameters := membership.NewParameters(settings.RotationInterval.Duration)
-	if editParameters != nil {
-		editParameters(parameters)
+	if options.EditParameters != nil {
+		options.EditParameters(parameters)
 	}
 	now := time.Now()
 	var descriptionPaths []string
@@ -173,6 +173,10 @@ func (c *Cluster) provisionCompanies(settings manifest, editParameters func(*wir
 		return err
 	}
 	genesis, err := provisioning.AssembleGenesis(descriptionPaths)
+	if err == nil && options.HasBaseRules {
+		genesis.Message.ProtocolVersion = 0
+		genesis, err = membership.DecodeGenesis(wire.Encode(genesis.Message))
+	}
 	if err != nil {
 		return err
 	}

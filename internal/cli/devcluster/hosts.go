@@ -36,7 +36,7 @@ func Provision(options Options, hosts []string, listenHost string) error {
 	defer lock.Close()
 	cluster := &Cluster{Directory: options.Directory}
 	cluster.addCompanies(settings, options)
-	if err := cluster.provisionCompanies(settings, options.EditParameters); err != nil || listenHost == "" {
+	if err := cluster.provisionCompanies(settings, options); err != nil || listenHost == "" {
 		return err
 	}
 	replaceHost := func(address *string) {

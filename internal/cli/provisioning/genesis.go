@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -50,7 +51,10 @@ func AssembleGenesis(descriptionPaths []string) (*membership.Genesis, error) {
 		return cmp.Or(cmp.Compare(len(left.Member.Name), len(right.Member.Name)), cmp.Compare(left.Member.Name, right.Member.Name))
 	})
 	first := descriptions[0]
-	message := &wire.Genesis{FormatVersion: wire.FormatVersion, Parameters: first.Parameters, TimeNs: first.CreatedAtNs}
+	message := &wire.Genesis{
+		FormatVersion: wire.FormatVersion, Parameters: first.Parameters, TimeNs: first.CreatedAtNs,
+		ProtocolVersion: rules.MaxProtocolVersion,
+	}
 	var members []*wire.Member
 	for _, description := range descriptions {
 		if !proto.Equal(description.Parameters, first.Parameters) {

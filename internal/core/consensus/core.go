@@ -42,6 +42,8 @@ type Config struct {
 	// decides whose statements count, and the caller sets no signer.
 	TrustedMembers *membership.MemberList
 	MaxClockSkew   time.Duration
+	// FirstBlockRules is the revision that the genesis record names.
+	FirstBlockRules rules.Revision
 	// CoreCount is the number of the replica's cores, or zero if it is unknown.
 	CoreCount int
 	// IsSaturated, if not nil, reports that client requests have lately taken all of the replica's CPU.

@@ -78,6 +78,7 @@ func newFixture(t testing.TB) *fixture {
 		Head:     consensus.Head{Reference: consensus.Reference{Sequence: f.parent.Sequence, Digest: f.parent.Digest}, Time: f.parent.Time},
 	})
 	require.NoError(t, err)
+	f.core.RaiseRules(f.parent.Rules)
 	f.core.StartEpoch(f.epoch)
 	f.core.SetSigner(f.getSigner(self))
 	f.advance()

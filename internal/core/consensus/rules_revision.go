@@ -15,6 +15,8 @@ func (c *Core) getChildRules(window []*operation.Block) rules.Revision {
 	revision := max(rules.Base, c.minRules)
 	if len(window) > 0 {
 		revision = max(revision, window[len(window)-1].Rules)
+	} else if c.head.Sequence == 0 {
+		revision = max(revision, c.FirstBlockRules)
 	}
 	return revision
 }

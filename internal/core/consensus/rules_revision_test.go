@@ -18,7 +18,7 @@ func (f *fixture) buildBlockWithRules(parent *operation.Block, revision rules.Re
 }
 
 func TestO3BackupPreparesOnlyRevisionInForce(t *testing.T) {
-	revisions := []rules.Revision{rules.Base, rules.Base + 1}
+	revisions := []rules.Revision{rules.Current, rules.Current + 1}
 	for _, inForce := range revisions {
 		for _, proposed := range revisions {
 			f := newFixtureWithTip(t)
@@ -31,10 +31,10 @@ func TestO3BackupPreparesOnlyRevisionInForce(t *testing.T) {
 }
 
 func TestO3BackupThatHasNotExecutedSwitchTakesRevisionFromCommittedBlock(t *testing.T) {
-	for _, proposed := range []rules.Revision{rules.Base, rules.Base + 1} {
+	for _, proposed := range []rules.Revision{rules.Current, rules.Current + 1} {
 		f := newFixtureWithTip(t)
 		f.isExecutionHeld = true
-		committed := f.buildBlockWithRules(f.parent, rules.Base+1)
+		committed := f.buildBlockWithRules(f.parent, rules.Current+1)
 		require.NoError(t, f.core.CommitFetchedDecision(consensus.Decision{
 			Blocks: []*operation.Block{committed}, Commit: f.buildCertificate(commitPhase, 0, committed),
 		}))

@@ -136,6 +136,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 		Self:             n.self,
 		TrustedMembers:   trustedMembers,
 		MaxClockSkew:     n.prepared.maxClockSkew,
+		FirstBlockRules:  rules.SelectRevision(n.genesis.Message.ProtocolVersion),
 		Verifier:         n.verifier,
 		Clock:            &n.clock,
 		Outbox:           n.outbox,
@@ -146,7 +147,9 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
 	}
-	n.core.RaiseRules(head.Rules)
+	if head.Sequence > 0 { // Founders that run v0.4.0 ignore the genesis record's revision, so the log may have a lower one.
+		n.core.RaiseRules(head.Rules)
+	}
 	if memberCount := n.core.GetMembers().GetMemberCount(); n.self < 0 || n.self >= memberCount {
 		return fmt.Errorf("member index %d is outside the member list of %d entries", n.self, memberCount)
 	}

@@ -2,6 +2,8 @@ package rules
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 
 	"github.com/planetscale/vtprotobuf/protohelpers"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -34,6 +36,11 @@ var fieldFeatures = map[protoreflect.FullName]Feature{
 	"heptad.v1.SetQuota.keeps_max_work_per_second":     PartialQuotas,
 }
 
+var latestFieldFeature = slices.Max(slices.Collect(maps.Values(fieldFeatures)))
+
+// HasAllFields reports whether the revision decodes a write as Current does.
+func (r Revision) HasAllFields() bool { return r.Has(latestFieldFeature) }
+
 // HasField implements wire.Schema.
 func (r Revision) HasField(field protoreflect.FieldDescriptor) bool {
 	return r.Has(fieldFeatures[field.FullName()])
@@ -43,7 +50,7 @@ func (r Revision) HasField(field protoreflect.FieldDescriptor) bool {
 // an unused number. The decoder then skips it whatever its content, as that revision's release did. The length stays,
 // because it determines the limit of the decoded size. encoded is not modified.
 func (r Revision) HideLaterFields(encoded []byte, message wire.BoundedMessage) []byte {
-	if r >= Current {
+	if r.HasAllFields() {
 		return encoded
 	}
 	fields, hasLaterField := message.ProtoReflect().Descriptor().Fields(), false

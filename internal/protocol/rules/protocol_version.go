@@ -7,7 +7,7 @@ import (
 )
 
 // MaxProtocolVersion is the highest protocol version that this build executes. A protocol version is the operators'
-// name of a revision: a cluster starts at 1, which is Base, and q companies switch on a later one (M9).
+// name of a revision: 1 is Base. A cluster starts at its genesis record's, and q companies switch on a later one (M9).
 const MaxProtocolVersion = uint32(Current-Base) + 1
 
 // ErrUnsupported reports that the cluster has switched to rules that this build lacks.

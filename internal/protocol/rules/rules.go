@@ -17,12 +17,14 @@ const (
 	Revision0 Revision = 0 // v0.1.0
 	Revision1 Revision = 1 // v0.2.0
 	Revision2 Revision = 2 // v0.3.0
-	Revision3 Revision = 3
+	Revision3 Revision = 3 // v0.4.0
+	Revision4 Revision = 4
 
-	// Base is the revision of the blocks that replicas propose until q companies switch on a later one. It never changes.
+	// Base is the revision of a cluster whose genesis record names none, until q companies switch on a later one. It
+	// never changes.
 	Base = Revision3
 	// Current is the highest revision that this build executes.
-	Current = Revision3
+	Current = Revision4
 )
 
 // Feature is a change to execution. Its value is the first revision that has it.

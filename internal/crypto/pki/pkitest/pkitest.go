@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -28,7 +29,9 @@ var DefaultTime = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // Options selects a cluster. Every field has a default.
 type Options struct {
-	Seed uint64
+	// HasBaseRules gives the genesis record no protocol version, as releases through v0.4.0 did.
+	HasBaseRules bool
+	Seed         uint64
 	// MemberCount defaults to 4.
 	MemberCount int
 	// SpareCount is the number of further companies, which the genesis record does not hold.
@@ -89,7 +92,13 @@ func NewCluster(options Options) *Cluster {
 		options.Parameters = membership.NewParameters(15 * time.Minute)
 	}
 	cluster := &Cluster{Time: options.Time}
-	genesis := &wire.Genesis{FormatVersion: wire.FormatVersion, Parameters: options.Parameters, TimeNs: options.Time.UnixNano()}
+	genesis := &wire.Genesis{
+		FormatVersion: wire.FormatVersion, Parameters: options.Parameters, TimeNs: options.Time.UnixNano(),
+		ProtocolVersion: rules.MaxProtocolVersion,
+	}
+	if options.HasBaseRules {
+		genesis.ProtocolVersion = 0
+	}
 	var members []*wire.Member
 	for index := range options.MemberCount {
 		company := newCompany(index, options)
