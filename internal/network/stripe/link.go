@@ -127,6 +127,7 @@ func (l *Link) readMessage(buffer []byte) ([]byte, error) {
 		}
 		l.receiver.beforeWait = l.Flush
 		l.stream = transport.NewStreamReader(l.receiver, l.base.GetOptions())
+		l.startAdapting() // It detects stalls, also if no stripe has joined.
 		go l.receiveBulkMessages()
 	}
 	frame, err := l.stream.ReadFrameInto(buffer)

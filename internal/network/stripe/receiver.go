@@ -131,11 +131,14 @@ func (r *receiver) getCounters() receiveCounters {
 	return r.reassembler.receiveCounters
 }
 
-// isNextSegmentMissing reports whether the next segment to read has been sent and has not arrived.
+// isNextSegmentMissing reports whether the next segment to read has been sent and has not arrived. Feedback alone
+// cannot tell, because the base connection is not read while bulk messages wait at their barrier.
 func (r *receiver) isNextSegmentMissing() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.reassembler.readSequence < r.peerSentCount && !r.reassembler.hasNextSegment()
+	isSent := r.reassembler.readSequence < max(r.peerSentCount, r.reassembler.endSequence)
+	isBeforeBarrier := r.bulkMessage != nil && r.streamOffset < r.barrierOffset
+	return (isSent || isBeforeBarrier) && !r.reassembler.hasNextSegment()
 }
 
 func (r *receiver) closeWithError(cause error) {
