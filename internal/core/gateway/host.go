@@ -87,6 +87,10 @@ func (h *Host) HandlePacket(packet channel.Packet, effects *Effects) error {
 	s, member := h.owner, packet.GetMember()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if packet.Kind == channel.ClosePacket && packet.Address == channel.PingAddress {
+		s.sendLinkedMembers(h, effects)
+		return h.chargeStranger(packet, false)
+	}
 	target := s.links[member]
 	if target == nil { // The host has been told.
 		return nil

@@ -153,3 +153,17 @@ func TestPollsAndTheirEchoesWaitForTheNextTick(t *testing.T) {
 	f.sendReply(0, 0, 0)
 	require.Len(t, f.hostSink.flushed, 2, "the next record, such as a hint, does not wait")
 }
+
+func TestPingIsAnsweredAndChargedToStranger(t *testing.T) {
+	f, ping := newFixture(t), channel.Packet{Kind: channel.ClosePacket, Address: channel.PingAddress}
+	require.NoError(t, f.host.HandlePacket(ping, &f.effects))
+	f.effects.Flush()
+	require.Len(t, f.hostSink.flushed, 1)
+	require.Equal(t, channel.ReachablePacket, f.hostSink.flushed[0].Kind)
+	require.Equal(t, len(f.links), f.GetStatistics().RouteCount)
+	var err error
+	for range len(f.links) * maxStrangerBytes / packetOverheadBytes {
+		err = f.host.HandlePacket(ping, &f.effects)
+	}
+	require.ErrorIs(t, err, ErrStrangerLimit)
+}

@@ -164,7 +164,8 @@ func (c *memberChannel) handleLostRoute(p *path, cause error) {
 		}
 		return
 	}
-	if p.isTried, c.err = true, cause; isRefused {
+	p.markTried()
+	if c.err = cause; isRefused {
 		r.penalizePath(p)
 	} else {
 		p.penaltyEndTime = getLaterTime(p.penaltyEndTime, r.drawTime(disconnectionPenalty))
@@ -220,6 +221,9 @@ func (c *memberChannel) advanceRoute() {
 	if c.awaited.number == 0 && r.isHintPollDue && r.now.Sub(c.arrivalTime) > hintPollInterval/2 {
 		c.stream.SendIdlePoll(c.current.gateway.getSink(), c.current.address)
 		c.awaitEcho()
+	}
+	if c.awaited.number != 0 {
+		c.current.gateway.awaitReply(r.now)
 	}
 	c.probeCurrentGateway()
 	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getRoundTrip()+lateMargin+c.getTransferDelay()))

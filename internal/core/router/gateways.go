@@ -56,6 +56,7 @@ type gateway struct {
 	transferTime time.Time
 	// congestionTime is when a probe that accompanied such a part was last answered slowly.
 	congestionTime time.Time
+	silenceState
 
 	dialTime, redialTime time.Time
 	// failureCount counts the consecutive connections that failed or were short, the last with err.
@@ -91,11 +92,7 @@ func (r *Router) HandleGatewayConnected(now time.Time, dial *Dial, sink channel.
 	g := r.gateways[dial.Index]
 	if r.now = now; g.dial == dial {
 		g.sink, g.reachable = sink, ^quorum.MemberSet(0)
-		for _, c := range r.channels { // A handshake through another gateway may hang.
-			if p := c.findPath(g); p != nil {
-				p.isTried = false
-			}
-		}
+		r.allowNewAttempts(g, g.reachable)
 	}
 	return g.dial == dial
 }
@@ -126,7 +123,7 @@ func (r *Router) closeGateway(g *gateway, cause error) {
 	if g.dial != nil && g.dial.Cancel != nil {
 		g.dial.Cancel()
 	}
-	g.dial, g.sink = nil, nil
+	g.dial, g.sink, g.silenceState = nil, nil, silenceState{}
 	r.endUnreachableRoutes(g, cause)
 }
 
@@ -138,19 +135,28 @@ func (r *Router) endUnreachableRoutes(g *gateway, cause error) {
 	}
 }
 
-// allowNewAttempts takes the members to which g has regained its link. Their channels may otherwise wait for dials of
-// silent gateways. A Byzantine gateway gains one attempt per minConnectionLifetime.
+// allowNewAttempts takes the members that g reaches again, by a new link or connection. Their channels may otherwise wait
+// for dials and handshakes of silent gateways. A Byzantine gateway gains one attempt per minConnectionLifetime.
 func (r *Router) allowNewAttempts(g *gateway, regained quorum.MemberSet) {
 	for _, c := range r.channels {
-		if p := c.findPath(g); p != nil && regained.Has(c.member) && r.now.Sub(p.regainTime) >= minConnectionLifetime {
-			p.isTried, p.regainTime = false, r.now
+		if p := c.findPath(g); p != nil && regained.Has(c.member) {
+			p.isRegained = true
 		}
 	}
+}
+
+// takeAttempt reports whether the channel may try p. It schedules an attempt that only the rate limit delays.
+func (r *Router) takeAttempt(p *path) bool {
+	if p.isTried && p.isRegained && r.isDue(p.regainTime.Add(minConnectionLifetime)) {
+		p.isTried, p.regainTime = false, r.now
+	}
+	return !p.isTried
 }
 
 // HandlePacket does not retain the body. It returns an error if the driver must close the connection.
 func (r *Router) HandlePacket(now time.Time, dial *Dial, packet channel.Packet) error {
 	r.now = now
+	r.HandleGatewayProgress(dial)
 	switch g := r.gateways[dial.Index]; {
 	case g.dial != dial:
 		return errUnused

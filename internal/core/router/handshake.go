@@ -31,6 +31,11 @@ type Handshake struct {
 // advanceHandshakes tries each candidate once, and fails the Host's dial when none is left.
 func (c *memberChannel) advanceHandshakes() {
 	r := c.router
+	for _, p := range c.paths {
+		if p.handshake != nil {
+			p.gateway.awaitReply(r.now)
+		}
+	}
 	hedgeTime, isRunning := c.getHedgeTime()
 	if isRunning && (!r.hasDemand || !r.isDue(hedgeTime)) {
 		return
@@ -45,7 +50,8 @@ func (c *memberChannel) advanceHandshakes() {
 	p, dialTime := c.choosePath()
 	if p != nil {
 		c.openRoute(p)
-		p.isTried, p.handshake = true, &Handshake{Dial: c.dial, path: p, startTime: r.now}
+		p.markTried()
+		p.handshake = &Handshake{Dial: c.dial, path: p, startTime: r.now}
 		p.handshake.pipe = r.config.Driver.StartHandshake(p.handshake)
 		c.isFailing = p.hasPenalty(r.now)
 		r.scheduleDeadline(r.now.Add(hedgeDelay))

@@ -24,13 +24,16 @@ type path struct {
 	handshake *Handshake
 	// isTried reports a handshake since the Host's dial, or an attachment since the last echo.
 	isTried bool
-	// regainTime is when the return of the gateway's link last cleared isTried.
+	// isRegained reports a new link or connection since isTried was set. regainTime is when that last cleared isTried.
+	isRegained bool
 	regainTime time.Time
 
 	penalty        time.Duration
 	penaltyEndTime time.Time
 	probeState
 }
+
+func (p *path) markTried() { p.isTried, p.isRegained = true, false }
 
 func (p *path) hasPenalty(now time.Time) bool { return now.Before(p.penaltyEndTime) }
 

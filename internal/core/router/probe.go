@@ -50,6 +50,7 @@ func (c *memberChannel) sendProbe(p *path) {
 		p.probeInterval = 0
 	}
 	r.statistics.ProbeCount++
+	p.gateway.awaitReply(r.now)
 	c.stream.SendProbe(p.gateway.getSink(), p.address, 0)
 	p.probeNumber, p.probeTime = c.stream.GetLastSentNumber(), r.now
 	p.probeInterval = max(r.growProbeInterval(p.probeInterval), minProbeInterval)

@@ -122,6 +122,7 @@ func (r *Router) TakeEffects(now time.Time, effects *Effects) {
 	r.advanceSearch()
 	r.sampleHomeGateways()
 	r.closeUnusedGateways()
+	r.closeSilentGateways()
 	effects.UnflushedGateways = effects.UnflushedGateways[:0]
 	for _, g := range r.gateways {
 		if g.isUnflushed && g.sink != nil {

@@ -24,7 +24,7 @@ const (
 )
 
 // search decides which gateways a host may dial. It closes no connection in order to try another, so a host dials
-// each working gateway at most once, however long an overload lasts.
+// each gateway that answers pings at most once, however long an overload lasts.
 type search struct {
 	// order has the configured gateways, the embedded one of the host's company, and those of the other voters, nearest first.
 	order []*gateway
@@ -95,7 +95,7 @@ func (c *memberChannel) choosePath() (chosen *path, dialTime time.Time) {
 	})
 	for _, p := range candidates {
 		g := p.gateway
-		if p.isTried {
+		if !r.takeAttempt(p) {
 			if g.isDown() && r.hasDemand && r.isDue(g.redialTime) { // A new connection allows another attempt.
 				r.connectGateway(g)
 			}

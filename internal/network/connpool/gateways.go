@@ -74,6 +74,13 @@ func (p *Pool) serveGateway(ctx context.Context, dial *router.Dial) error {
 	if err != nil {
 		return err
 	}
+	options := gatewaynet.HostOptions
+	options.OnProgress = func(int) { // On a slow link, one batch takes longer than the timeout of a ping.
+		now := p.lockHost()
+		defer p.unlockHost(now)
+		p.router.HandleGatewayProgress(dial)
+	}
+	conn.SetOptions(options)
 	packets := gatewaynet.NewHostConn(conn)
 	defer context.AfterFunc(ctx, packets.Close)()
 	now := p.lockHost()
