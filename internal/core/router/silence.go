@@ -10,7 +10,8 @@ import (
 // A connection that has delivered no byte for pingDelay while a reply was awaited gets a ping, and is closed if it stays
 // silent for pingTimeout. TCP needs minutes for that. The gateway itself answers, so slow replicas close no connection.
 const (
-	pingDelay   = time.Second
+	// pingDelay is the time of one fragment at the slowest supported rate, so a running transfer needs no ping.
+	pingDelay   = 2 * time.Second
 	pingTimeout = 4 * time.Second
 )
 
