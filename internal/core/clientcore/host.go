@@ -150,6 +150,7 @@ type Host struct {
 	companyLanes map[string]*lane
 	reads        readState
 	writeFrames  []*writeFrame
+	writeExpiry  writeExpiry
 	callCount    int
 }
 
@@ -189,6 +190,7 @@ func (h *Host) GetMemberCounters() []MemberCounters {
 func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 	h.now = now
 	h.advanceReadFrames()
+	h.expireWrites()
 	h.advanceWriteFrames()
 	hasDemand := h.HasDemand()
 	for _, current := range h.lanes {
@@ -224,6 +226,9 @@ func (h *Host) HasSubscriptions() bool { return len(h.subscribers) > 0 }
 func (h *Host) HasCompletions() bool { return len(h.effects.Completed) > 0 }
 
 func (h *Host) scheduleFrameTimers() {
+	if len(h.writeExpiry.writes) > 0 {
+		h.scheduleDeadline(h.writeExpiry.nextTime)
+	}
 	for _, frame := range h.reads.frames {
 		h.scheduleDeadline(frame.deadline)
 	}

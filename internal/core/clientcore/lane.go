@@ -152,6 +152,9 @@ func (h *Host) Cancel(o *Operation) {
 	default:
 		o.leaveQueue()
 		o.lane.outstandingCount--
+		if o.write != nil && o.write.WasSent() {
+			h.writeExpiry.removeWrite(o.write)
+		}
 	}
 	o.isDone = true
 }

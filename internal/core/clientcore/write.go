@@ -59,6 +59,8 @@ type Write struct {
 	// id is random, which is all that W2 needs of a session ID and a request number.
 	id           [operation.SessionIDSize]byte
 	attemptCount uint32
+	// expiryIndex is in writeExpiry.writes.
+	expiryIndex int
 	// needsOwnFrame is set after a replica refused a frame because of this write.
 	needsOwnFrame bool
 }
@@ -159,8 +161,11 @@ func (h *Host) startAttempt(frame *writeFrame) {
 			}
 			current.delegation.ApplyTo(body)
 		}
-		if write.attemptCount++; write.attemptCount == 1 && write.OnFirstSend != nil {
-			write.OnFirstSend()
+		if write.attemptCount++; write.attemptCount == 1 {
+			h.writeExpiry.addWrite(write)
+			if write.OnFirstSend != nil {
+				write.OnFirstSend()
+			}
 		}
 		bodies[index], attempt.credentials[index] = body, current
 	}
@@ -389,12 +394,7 @@ func (h *Host) advanceWriteFrames() {
 // repeatWriteFrame signs a new attempt, because the original signatures may be out of reach (W4).
 func (h *Host) repeatWriteFrame(frame *writeFrame) {
 	last := frame.getLastAttempt()
-	frame.writes = slices.DeleteFunc(slices.Clone(frame.writes), func(write *Write) bool {
-		if h.now.After(write.Deadline.Add(write.OutcomeTimeout)) {
-			h.completeOperation(&write.Operation, errPastDeadline)
-		}
-		return write.isDone
-	})
+	frame.writes = slices.DeleteFunc(slices.Clone(frame.writes), func(write *Write) bool { return write.isDone })
 	queueTime := maxAttemptInterval + time.Duration(len(last.request.Encoded))*queueTimePerByte
 	switch inTransit := h.findMembersInTransit(frame.attempts); {
 	case len(frame.writes) == 0:
