@@ -103,6 +103,8 @@ type Watcher struct {
 	watch       atomic.Pointer[connpool.Watch]
 	isClosed    atomic.Bool
 	resumeMutex sync.Mutex
+	// cancelResumption ends the latest call of resumeWatch.
+	cancelResumption atomic.Pointer[context.CancelFunc]
 	// notAfter identifies the session's certificate when watch started.
 	notAfter *time.Time
 }
@@ -168,10 +170,20 @@ func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause 
 	if !w.session.renewer.isReplaceable(w.notAfter) {
 		return cause
 	}
-	if err := w.session.renewer.replaceRefusedLogin(ctx, w.notAfter, cause); err != nil {
-		return err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w.cancelResumption.Store(&cancel)
+	err := cause
+	if !w.isClosed.Load() {
+		err = w.session.renewer.replaceRefusedLogin(ctx, w.notAfter, cause)
 	}
-	return w.startWatch(ctx, Cursor(ended.GetCursor()))
+	if err == nil {
+		err = w.startWatch(ctx, Cursor(ended.GetCursor()))
+	}
+	if err != nil && w.isClosed.Load() {
+		return convertWatchError(clientcore.ErrClosed, w.keyOrPrefix)
+	}
+	return err
 }
 
 // Next waits for one or more changes, which a quorum has confirmed. While no quorum answers it returns
@@ -208,6 +220,9 @@ func (w *Watcher) GetCursor() Cursor { return Cursor(w.watch.Load().GetCursor())
 // Close ends the watch. It may be repeated.
 func (w *Watcher) Close() {
 	w.isClosed.Store(true)
+	if cancel := w.cancelResumption.Load(); cancel != nil {
+		(*cancel)()
+	}
 	w.watch.Load().Close()
 }
 

@@ -49,14 +49,18 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 	key := w.watcher.keyOrPrefix
 	for w.deniedErr == nil {
 		watch := w.watcher.watch.Load()
-		sequence, err := watch.WaitUntilDue(ctx)
-		if err != nil {
-			if err := w.watcher.resumeWatch(ctx, watch, convertWatchError(err, key)); err != nil {
+		var secret Secret
+		var err error
+		sequence, watchErr := watch.WaitUntilDue(ctx)
+		if watchErr == nil {
+			watchErr = watch.RunRead(ctx, func(ctx context.Context) { secret, err = w.readSecret(ctx, sequence) })
+		}
+		if watchErr != nil {
+			if err := w.watcher.resumeWatch(ctx, watch, convertWatchError(watchErr, key)); err != nil {
 				return Secret{}, err
 			}
 			continue
 		}
-		secret, err := w.readSecret(ctx, sequence)
 		if errors.Is(err, ErrDenied) {
 			w.deniedErr = err
 			w.Close()

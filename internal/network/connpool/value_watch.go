@@ -43,6 +43,46 @@ func (w *Watch) WaitUntilDue(ctx context.Context) (sequence uint64, err error) {
 	}
 }
 
+// RunRead calls read, which follows WaitUntilDue. If the watch ends or an outage is reported meanwhile, it cancels the
+// context of read, and returns that error of Next.
+func (w *Watch) RunRead(ctx context.Context, read func(context.Context)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	_, _ = w.takeErrors() // An earlier outage may be over.
+	failure := make(chan error, 1)
+	go func() {
+		failure <- w.waitForFailure(ctx)
+		cancel()
+	}()
+	read(ctx)
+	cancel()
+	return <-failure
+}
+
+// waitForFailure returns nil when ctx ends. It ignores an outage during a transfer, which each call would start again.
+func (w *Watch) waitForFailure(ctx context.Context) error {
+	for startTime := time.Now(); ; {
+		switch finalErr, outageErr := w.takeErrors(); {
+		case finalErr != nil:
+			return finalErr
+		case outageErr != nil && !w.session.pool.HasReadInTransit(startTime):
+			return outageErr
+		}
+		select {
+		case <-w.wakeup:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (w *Watch) takeErrors() (finalErr, outageErr error) {
+	set := &w.session.pool.watches
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	outageErr, w.outageErr = w.outageErr, nil
+	return w.finalErr, outageErr
+}
+
 // notDue is the delay of a watch that needs no read.
 const notDue time.Duration = -1
 
