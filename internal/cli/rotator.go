@@ -115,7 +115,7 @@ end, so a consumer's logins fail until it has read the new value. Open database 
 			return err
 		}
 		err = fmt.Errorf("%d failed, first %w", len(record.Failures), firstError)
-		if errors.Is(err, config.ErrInvalid) {
+		if errors.Is(err, config.ErrInvalid) && record.RotatedCount == 0 {
 			return newConfigError(err)
 		}
 		return addHint(err, "Running rotators finish the rotations that had started. `heptad rotator status` shows them; repeat this command for the others.")

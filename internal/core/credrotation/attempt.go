@@ -1,5 +1,7 @@
 package credrotation
 
+import "slices"
+
 // Step is one request to the store or the database.
 //
 // A rotator can be paused between any check and its next statement, so the database itself must refuse a late
@@ -14,7 +16,7 @@ const (
 	StepLock Step = iota
 	// StepFence opens a database session whose change cannot follow that of a session opened later.
 	StepFence
-	// StepConfirm reads that the record is still the one of StepLock.
+	// StepConfirm reads that the record is still the one of StepLock, and that the key has not changed.
 	StepConfirm
 	// StepApply changes the password in the session of StepFence.
 	StepApply
@@ -38,20 +40,19 @@ type Attempt struct {
 	Step Step
 	// LockedRecord is the record that StepLock saves.
 	LockedRecord Record
+	// IsRepublication reports that the attempt changes no password. It takes no lock, and has only StepPublish.
+	IsRepublication bool
+	// ChangesOwnPassword reports that the rotator's own URL is invalid from StepApply until StepPublish.
+	ChangesOwnPassword bool
 	// Err is the first failure, which occurred in FailedStep.
 	Err        error
 	FailedStep Step
 }
 
-// NewAttempt starts a rotation with freshPassword, or continues an interrupted one with its pending password.
-// That one may be in effect, and an administrator without a second user has no other.
-func NewAttempt(policy Policy, observation Observation, freshPassword string) Attempt {
-	record := observation.Record
-	record.IsLocked = true
-	if username := observation.selectNextUsername(policy); username != record.PendingUsername {
-		record.PendingUsername, record.PendingPassword = username, freshPassword
-	}
-	return Attempt{LockedRecord: record}
+// MergeRequest reports whether current is LockedRecord with a further request, and if so continues with it.
+func (a *Attempt) MergeRequest(current Record) (isMerged bool) {
+	isOwnLock := !a.IsRepublication && current.IsLocked && current.PendingPassword == a.LockedRecord.PendingPassword
+	return isOwnLock && a.LockedRecord.AddRequest(current.RequiredGeneration, current.IsRevoking)
 }
 
 // FinishStep records the result of the current step, and selects the next.
@@ -60,7 +61,7 @@ func (a *Attempt) FinishStep(err error) {
 		a.Err, a.FailedStep = err, a.Step
 	}
 	switch {
-	case a.Step == StepUnlock, a.Step == StepPublish && err == nil, a.Step == StepLock && err != nil:
+	case a.IsRepublication, a.Step == StepUnlock, a.Step == StepPublish && err == nil, a.Step == StepLock && err != nil:
 		a.Step = StepDone
 	case err != nil:
 		a.Step = StepUnlock
@@ -69,14 +70,24 @@ func (a *Attempt) FinishStep(err error) {
 	}
 }
 
-// BuildPublishedRecord returns the record that StepPublish saves together with value.
-func (a *Attempt) BuildPublishedRecord(value []byte) Record {
-	return Record{
-		Generation:         a.LockedRecord.Generation + 1,
-		RequiredGeneration: a.LockedRecord.RequiredGeneration,
-		PublishedUsername:  a.LockedRecord.PendingUsername,
+// BuildPublishedRecord returns the record that StepPublish saves together with value, which contains password.
+func (a *Attempt) BuildPublishedRecord(value []byte, password string) Record {
+	locked := a.LockedRecord
+	record := Record{
+		Generation:         locked.Generation + 1,
+		RequiredGeneration: locked.RequiredGeneration,
+		PublishedUsername:  locked.PendingUsername,
+		PublishedPassword:  password,
 		PublishedDigest:    computeDigest(value),
+		RetainedCredentials: slices.DeleteFunc(slices.Clone(locked.RetainedCredentials), func(retained Value) bool {
+			return retained.Username == locked.PendingUsername
+		}),
 	}
+	if a.IsRepublication {
+		record.Generation, record.RotationTime = locked.Generation, locked.RotationTime
+	}
+	record.IsRevoking = locked.IsRevoking && record.isRequested()
+	return record
 }
 
 // BuildUnlockedRecord returns the record that StepUnlock saves.

@@ -57,14 +57,21 @@ func (m *model) executeStep(a *modelAttempt) (hasSucceeded bool) {
 	case StepLogin:
 		return m.passwords[username] == password
 	case StepPublish:
-		if !m.saveRecord(a, a.BuildPublishedRecord([]byte(password))) {
+		if !m.saveRecord(a, a.BuildPublishedRecord([]byte(password), password)) {
 			return false
 		}
 		m.observation.PublishedUsername, m.observation.PublishedValue = username, []byte(password)
+		m.observation.PublishedPassword = password
 	case StepUnlock:
 		return m.saveRecord(a, a.BuildUnlockedRecord())
 	}
 	return true
+}
+
+func requireAttempt(t require.TestingT, observation Observation, freshPassword string) Attempt {
+	attempt, err := NewAttempt(testPolicy, observation, freshPassword)
+	require.NoError(t, err)
+	return attempt
 }
 
 // Attempts start regardless of the lock, pause anywhere, and lose requests and replies.
@@ -75,7 +82,10 @@ func TestPublishedPasswordWorksInEveryInterleaving(t *testing.T) {
 		for turn := range 300 {
 			index := rapid.IntRange(0, len(attempts)-1).Draw(t, "rotator")
 			if attempts[index] == nil || attempts[index].Step == StepDone {
-				attempts[index] = &modelAttempt{Attempt: NewAttempt(testPolicy, m.observation, fmt.Sprint(turn)), recordVersion: m.recordVersion}
+				observation := m.observation
+				observation.AcceptedCredential = findValidCredential(m.passwords, observation.ListLoginTests(testPolicy))
+				attempt := requireAttempt(t, observation, fmt.Sprint(turn))
+				attempts[index] = &modelAttempt{Attempt: attempt, recordVersion: m.recordVersion}
 			}
 			a := attempts[index]
 			for count := rapid.IntRange(1, 8).Draw(t, "step_count"); count > 0 && a.Step != StepDone; count-- {
@@ -103,10 +113,14 @@ func TestPlan(t *testing.T) {
 		"current":     {func(*Observation) {}, start.Add(time.Hour), "b", 7},
 		"requested":   {func(o *Observation) { o.Record.RequiredGeneration = 6 }, time.Time{}, "b", 7},
 		"deleted key": {func(o *Observation) { o.PublishedValue, o.PublishedUsername = nil, "" }, time.Time{}, "b", 7},
-		"rolled back": {func(o *Observation) { o.PublishedValue, o.PublishedUsername = []byte("earlier"), "b" }, time.Time{}, "a", 7},
-		"adopted":     {func(o *Observation) { o.Record = Record{} }, time.Time{}, "b", 2},
-		"failed":      {func(o *Observation) { o.Record.PendingUsername, o.Record.PendingPassword = "b", "p" }, time.Time{}, "b", 8},
-		"locked":      {func(o *Observation) { o.Record = NewAttempt(testPolicy, *o, "p").LockedRecord }, start.Add(time.Minute), "b", 8},
+		"rolled back": {
+			func(o *Observation) { o.PublishedValue, o.PublishedUsername = []byte("earlier"), "b" }, time.Time{}, "b", 7,
+		},
+		"adopted": {func(o *Observation) { o.Record = Record{} }, time.Time{}, "b", 2},
+		"failed":  {func(o *Observation) { o.Record.PendingUsername, o.Record.PendingPassword = "b", "p" }, time.Time{}, "b", 8},
+		"locked": {
+			func(o *Observation) { o.Record = requireAttempt(t, *o, "p").LockedRecord }, start.Add(time.Minute), "b", 8,
+		},
 	} {
 		observation := Observation{
 			Record:     Record{Generation: 5, PublishedUsername: "a", PublishedDigest: computeDigest([]byte("value"))},
@@ -114,7 +128,7 @@ func TestPlan(t *testing.T) {
 		}
 		test.change(&observation)
 		require.Equal(t, test.expectedStartTime, observation.GetStartTime(testPolicy), name)
-		require.Equal(t, test.expectedUsername, NewAttempt(testPolicy, observation, "fresh").LockedRecord.PendingUsername, name)
+		require.Equal(t, test.expectedUsername, requireAttempt(t, observation, "fresh").LockedRecord.PendingUsername, name)
 		require.Equal(t, test.expectedRevokingGeneration, observation.ComputeRequiredGeneration(testPolicy, true), name)
 	}
 }

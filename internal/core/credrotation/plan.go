@@ -7,7 +7,7 @@ package credrotation
 import (
 	"bytes"
 	"crypto/sha256"
-	"slices"
+	"encoding/json"
 	"time"
 )
 
@@ -17,15 +17,37 @@ type Record struct {
 	Generation uint64 `json:"generation"`
 	// RequiredGeneration makes rotations due until Generation reaches it, so a request outlives its process.
 	RequiredGeneration uint64 `json:"required_generation,omitempty"`
-	// PublishedUsername and PublishedDigest describe the last value that a rotator has published.
+	// IsRevoking reports that the rotations up to RequiredGeneration must end every user's password.
+	IsRevoking bool `json:"is_revoking,omitempty"`
+	// PublishedUsername, PublishedPassword and PublishedDigest describe the last value that a rotator has published.
+	// A record of v0.4.0 lacks the password.
 	PublishedUsername string `json:"published_username,omitempty"`
+	PublishedPassword string `json:"published_password,omitempty"`
 	PublishedDigest   []byte `json:"published_digest,omitempty"`
 	// PendingPassword is not published, and may or may not be PendingUsername's password in the database.
 	PendingUsername string `json:"pending_username,omitempty"`
 	PendingPassword string `json:"pending_password,omitempty"`
-	IsLocked        bool   `json:"is_locked,omitempty"`
-	LastError       string `json:"last_error,omitempty"`
+	// PendingKeyVersion is the version that the key had when PendingPassword was generated.
+	PendingKeyVersion uint64 `json:"pending_key_version,omitempty"`
+	// RetainedCredentials are an administrator's other possible passwords, newest first. They are tried and never
+	// set, and stay until their user's next publication.
+	RetainedCredentials []Value `json:"retained_credentials,omitempty"`
+	IsLocked            bool    `json:"is_locked,omitempty"`
+	LastError           string  `json:"last_error,omitempty"`
+	// RotationTime is since when the key has held no other user's password, and LockTime is when the lock was taken.
+	// Each is zero in the version of the record that was written at that time.
+	RotationTime time.Time `json:"rotation_time,omitzero"`
+	LockTime     time.Time `json:"lock_time,omitzero"`
 }
+
+// AddRequest makes rotations due until requiredGeneration, and reports whether that has changed the record.
+func (r *Record) AddRequest(requiredGeneration uint64, revokesPrevious bool) (isChanged bool) {
+	isChanged = requiredGeneration > r.RequiredGeneration || (revokesPrevious && !r.IsRevoking)
+	r.RequiredGeneration, r.IsRevoking = max(r.RequiredGeneration, requiredGeneration), r.IsRevoking || revokesPrevious
+	return isChanged
+}
+
+func (r *Record) isRequested() bool { return r.Generation < r.RequiredGeneration }
 
 // Policy is the configuration of one credential.
 type Policy struct {
@@ -33,6 +55,8 @@ type Policy struct {
 	Usernames   []string
 	Period      time.Duration
 	LockTimeout time.Duration
+	// IsAdministrator reports that the key holds the URL with which the rotator logs in.
+	IsAdministrator bool
 }
 
 // Observation is a record and its published key, read at one sequence number. Its times are the store's, so
@@ -43,26 +67,77 @@ type Observation struct {
 	// PublishedValue is empty if the key has no value, and PublishedUsername also if that is no credential.
 	PublishedValue    []byte
 	PublishedUsername string
+	PublishedPassword string
+	PublishedVersion  uint64
 	PublishedTime     time.Time
+	// HasExpiry reports that the store will delete PublishedValue.
+	HasExpiry bool
+	// HasPasswordCopy reports that another field of PublishedValue contains PublishedPassword.
+	HasPasswordCopy bool
+	// WasRotated reports that the key has the metadata of a publication, even if the record is lost.
+	WasRotated bool
+
+	// ConnectionErr is why the connection_key is unusable, and AdministratorUsername is the user that it names.
+	ConnectionErr         error
+	AdministratorUsername string
+	// AdministratorBusyUntil is when an attempt that may have invalidated the connection_key should have ended.
+	AdministratorBusyUntil time.Time
+
+	// AcceptedCredential is the first of ListLoginTests that logs in. It is zero if the database has refused all.
+	AcceptedCredential Value
 }
 
-// GetDueTime returns when the next rotation should start. It is zero if a rotation was requested or
+// GetPublishedCredential returns the credential in the key.
+func (o Observation) GetPublishedCredential() Value {
+	return Value{o.PublishedUsername, o.PublishedPassword}
+}
+
+// CopyRecord returns the record with explicit times, so that saving it again extends neither a period nor a lock.
+func (o Observation) CopyRecord() Record {
+	record := o.Record
+	if record.RotationTime.IsZero() {
+		record.RotationTime = o.RecordTime
+	}
+	if record.IsLocked && record.LockTime.IsZero() {
+		record.LockTime = o.RecordTime
+	}
+	return record
+}
+
+// isIntact reports whether the key holds the credential of the last publication, and will keep it.
+func (o Observation) isIntact() bool {
+	credential := o.GetPublishedCredential()
+	bareValue, _ := json.Marshal(credential) // Strings always encode.
+	isRecorded := credential.Password != "" && credential == Value{o.Record.PublishedUsername, o.Record.PublishedPassword}
+	hasDigest := func(value []byte) bool { return bytes.Equal(o.Record.PublishedDigest, computeDigest(value)) }
+	return !o.HasExpiry && (isRecorded || hasDigest(o.PublishedValue) || hasDigest(bareValue))
+}
+
+// GetDueTime returns when the next attempt should start. It is zero if a rotation was requested or
 // interrupted, or if the key does not hold what a rotator has published.
 func (o Observation) GetDueTime(policy Policy) time.Time {
-	isIntact := bytes.Equal(o.Record.PublishedDigest, computeDigest(o.PublishedValue))
-	isRequested := o.Record.Generation < o.Record.RequiredGeneration
-	if !isIntact || isRequested || o.Record.PendingPassword != "" {
+	if !o.isIntact() || o.Record.isRequested() || o.Record.PendingPassword != "" {
 		return time.Time{}
 	}
-	return o.PublishedTime.Add(policy.Period)
+	// Each write of the key restarts the period, but frequent writes must not prevent the rotation.
+	dueTime, latestTime := o.PublishedTime.Add(policy.Period), o.CopyRecord().RotationTime.Add(policy.Period)
+	if latestTime.Before(o.PublishedTime) {
+		return latestTime.Add(policy.Period)
+	}
+	return dueTime
 }
 
-// GetStartTime returns the earliest time for NewAttempt: the expiry of the lock, or else the due time.
+// GetStartTime returns the earliest time for NewAttempt: the expiry of the lock, or else the due time. It waits
+// for the administrator's rotation, because logins with an outdated URL can lock that account.
 func (o Observation) GetStartTime(policy Policy) time.Time {
+	startTime := o.GetDueTime(policy)
 	if o.Record.IsLocked {
-		return o.RecordTime.Add(policy.LockTimeout)
+		startTime = o.CopyRecord().LockTime.Add(policy.LockTimeout)
 	}
-	return o.GetDueTime(policy)
+	if startTime.Before(o.AdministratorBusyUntil) {
+		return o.AdministratorBusyUntil
+	}
+	return startTime
 }
 
 // ComputeRequiredGeneration returns the generation that fulfills a request to rotate now. With
@@ -76,18 +151,6 @@ func (o Observation) ComputeRequiredGeneration(policy Policy, revokesPrevious bo
 		generation++
 	}
 	return generation
-}
-
-// selectNextUsername returns the user that consumers are not told to use.
-func (o Observation) selectNextUsername(policy Policy) string {
-	if len(policy.Usernames) == 0 {
-		return o.PublishedUsername
-	}
-	index := slices.Index(policy.Usernames, o.PublishedUsername)
-	if index < 0 { // Consumers may still hold the value that was deleted or overwritten.
-		index = slices.Index(policy.Usernames, o.Record.PublishedUsername)
-	}
-	return policy.Usernames[(index+1)%len(policy.Usernames)]
 }
 
 func computeDigest(value []byte) []byte {

@@ -2,13 +2,12 @@ package rotator
 
 import (
 	"context"
-	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
@@ -19,20 +18,24 @@ const (
 	maxErrorLength = 1000
 )
 
-var errLocked = fmt.Errorf("%w: another rotator has taken the lock", client.ErrConflict)
+var (
+	errLocked     = fmt.Errorf("%w: another rotator has taken the lock", client.ErrConflict)
+	errKeyChanged = fmt.Errorf("%w: the key has changed", client.ErrConflict)
+)
 
 // Attempt runs the steps of one credrotation.Attempt. It is not safe for concurrent use.
 type Attempt struct {
 	credrotation.Attempt
 	credential *Credential
 	snapshot   snapshot
-	// lockVersion is the version of the record that StepLock has saved.
+	// template is the value whose username and password StepPublish replaces.
+	template []byte
+	// lockVersion is the version of the record that the next write expects, and paddedBytes is as in recordWrite.
 	lockVersion uint64
+	paddedBytes int
 	request     engine.Request
 	engine      engine.Engine
 	fence       engine.Fence
-	// releases undo what StepFence has acquired.
-	releases []func()
 }
 
 // StartAttempt reads the credential and returns an attempt, whatever the schedule and the lock say.
@@ -42,13 +45,7 @@ func (c *Credential) StartAttempt(ctx context.Context) (*Attempt, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.newAttempt(snapshot), nil
-}
-
-func (c *Credential) newAttempt(s snapshot) *Attempt {
-	a := &Attempt{Attempt: credrotation.NewAttempt(c.policy, s.Observation, rand.Text()+passwordSuffix), credential: c, snapshot: s}
-	a.request = engine.Request{Username: a.LockedRecord.PendingUsername, Password: a.LockedRecord.PendingPassword, Rotation: c.Rotation}
-	return a
+	return c.newAttempt(ctx, snapshot)
 }
 
 // RunStep runs the next step.
@@ -63,99 +60,132 @@ func (a *Attempt) RunStep(ctx context.Context) {
 		err = a.confirmLock(ctx)
 	case credrotation.StepApply:
 		a.request.Password, err = a.fence.ApplyChange(ctx)
-		a.fence.Close()
-		a.fence = nil
 	case credrotation.StepLogin:
-		err = a.engine.CheckLogin(ctx, a.request)
+		err = a.checkNewLogin(ctx)
 	case credrotation.StepPublish:
 		err = a.publishPassword(ctx)
 	case credrotation.StepUnlock:
-		_, err = a.saveRecord(ctx, a.BuildUnlockedRecord(), a.lockVersion)
+		err = a.releaseLock(ctx, a.BuildUnlockedRecord)
 	}
-	a.FinishStep(redactError(err, a.LockedRecord.PendingPassword, a.request.Password, strings.TrimSpace(string(a.snapshot.connection.Value))))
-	if a.Step > credrotation.StepLogin {
-		a.releaseDatabase()
-	}
-}
-
-func (a *Attempt) releaseDatabase() {
-	if a.fence != nil {
+	a.FinishStep(a.credential.describeError(err, a.snapshot, a.LockedRecord.PendingPassword, a.request.Password))
+	if a.fence != nil && a.Step > credrotation.StepApply {
 		a.fence.Close()
+		a.fence = nil
 	}
-	for _, release := range a.releases {
-		release()
-	}
-	a.fence, a.releases = nil, nil
 }
 
 // acquireLock saves the locked record. Its sequence number is the fencing token, because the record's version
 // restarts under another state_prefix. A successor has read this record, so it locks in a later block.
 func (a *Attempt) acquireLock(ctx context.Context) error {
-	result, err := a.saveRecord(ctx, a.LockedRecord, a.snapshot.state.CurrentVersion)
-	a.lockVersion, a.request.FencingToken = result.Version, result.Sequence
+	var operations []client.Operation
+	if a.ChangesOwnPassword { // A missing grant must fail this write, and not the publication.
+		operations = append(operations, newWriteProbe(a.credential.Key))
+	}
+	result, err := a.saveRecord(ctx, a.LockedRecord, operations...)
+	a.request.FencingToken = result.Sequence
 	return err
 }
 
-// saveRecord commits record and operations if the record has expectedVersion.
+// saveRecord commits record and operations if the record has lockVersion.
 func (a *Attempt) saveRecord(
-	ctx context.Context, record credrotation.Record, expectedVersion uint64, operations ...client.Operation,
+	ctx context.Context, record credrotation.Record, operations ...client.Operation,
 ) (client.WriteResult, error) {
-	value, err := json.Marshal(record)
-	if err != nil {
-		return client.WriteResult{}, err
+	write := recordWrite{
+		record: record, expectedVersion: a.lockVersion, operations: operations,
+		paddedBytes: a.paddedBytes, needsPadding: a.ChangesOwnPassword && record.PendingPassword != "",
 	}
-	put := client.NewPut(a.credential.stateKey, value).WithExpectedVersion(expectedVersion)
-	return a.credential.rotator.session.Commit(ctx, append([]client.Operation{put}, operations...)...)
+	result, paddedBytes, err := a.credential.commitRecord(ctx, a.snapshot, write)
+	if err == nil {
+		a.lockVersion, a.paddedBytes = result.Version, paddedBytes
+	}
+	return result, err
+}
+
+// releaseLock saves the result of buildRecord, and again if only a new request has prevented that.
+func (a *Attempt) releaseLock(
+	ctx context.Context, buildRecord func() credrotation.Record, operations ...client.Operation,
+) error {
+	for {
+		_, err := a.saveRecord(ctx, buildRecord(), operations...)
+		if !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+		current, readErr := a.credential.readSnapshot(ctx)
+		if readErr != nil || !a.MergeRequest(current.Record) {
+			return err
+		}
+		a.lockVersion, a.paddedBytes = current.state.Version, getPaddedBytes(current.state.Value)
+	}
 }
 
 func (a *Attempt) openFence(ctx context.Context) (err error) {
-	c := a.credential
-	if err := c.database.connectionSlots.Acquire(ctx, 1); err != nil {
-		return fmt.Errorf("all %d connections (max_connections) are busy: %w", c.database.maxConnections, err)
+	credentials := []credrotation.Value{a.snapshot.GetPublishedCredential()}
+	if a.credential.IsAdministrator() { // An interrupted attempt may have replaced the password of the URL.
+		credentials = a.snapshot.ListAdministratorCredentials()
 	}
-	a.releases = append(a.releases, func() { c.database.connectionSlots.Release(1) })
-	if a.engine, err = c.getEngine(a.snapshot.connection); err != nil {
-		return err
+	for _, credential := range credentials {
+		if a.engine, err = a.credential.getLoginEngine(a.snapshot, credential); err != nil {
+			return err
+		}
+		if a.fence, err = a.engine.OpenFence(ctx, a.request); !errors.Is(err, engine.ErrLoginRefused) {
+			break
+		}
 	}
-	// This also refuses a URL that publishPassword could not update, before the password changes.
-	pendingValue, err := c.encodeValue(a.snapshot.PublishedValue, a.request.Username, a.request.Password)
-	if err != nil {
-		return err
-	}
-	a.fence, err = a.engine.OpenFence(ctx, a.request)
-	if !c.IsAdministrator() || !errors.Is(err, engine.ErrLoginRefused) {
-		return err
-	}
-	// An interrupted attempt may have applied the administrator's pending password.
-	if a.engine, err = engine.New(c.Engine, string(pendingValue), 1); err != nil {
-		return err
-	}
-	a.releases = append(a.releases, a.engine.Close)
-	a.fence, err = a.engine.OpenFence(ctx, a.request)
 	return err
 }
 
 func (a *Attempt) confirmLock(ctx context.Context) error {
-	state, err := a.credential.rotator.session.Get(ctx, a.credential.stateKey)
-	if err == nil && state.Version != a.lockVersion {
+	current, err := a.credential.readSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if a.MergeRequest(current.Record) {
+		a.lockVersion, a.paddedBytes = current.state.Version, getPaddedBytes(current.state.Value)
+	}
+	if current.state.Err != nil || current.state.Version != a.lockVersion {
 		return errLocked
 	}
-	return err
+	if current.PublishedVersion != a.snapshot.PublishedVersion {
+		return errKeyChanged
+	}
+	return current.CheckAttempt(a.credential.policy)
+}
+
+func (a *Attempt) checkNewLogin(ctx context.Context) error {
+	request := a.request
+	if a.ChangesOwnPassword { // The database was tested before the change, and must not keep the URL invalid now.
+		rotation := *request.Rotation
+		rotation.Database, request.Rotation = "", &rotation
+	}
+	return a.engine.CheckLogin(ctx, request)
 }
 
 func (a *Attempt) publishPassword(ctx context.Context) error {
 	c, published := a.credential, a.snapshot.published
-	value, err := c.encodeValue(published.Value, a.request.Username, a.request.Password)
+	value, err := c.encodeValue(a.template, a.request.Username, a.request.Password)
 	if err != nil {
 		return err
 	}
-	operations := []client.Operation{client.NewPut(c.Key, value).WithExpectedVersion(published.CurrentVersion)}
+	operations := []client.Operation{newPermanentPut(c.Key, value, published.CurrentVersion)}
 	if period := c.Period.String(); published.CustomMetadata[credrotation.PeriodMetadataName] != period {
 		update := client.MetadataUpdate{SetCustomMetadata: map[string]string{credrotation.PeriodMetadataName: period}}
 		operations = append(operations, client.NewUpdateMetadata(c.Key, update))
 	}
-	_, err = a.saveRecord(ctx, a.BuildPublishedRecord(value), a.lockVersion, operations...)
-	return err
+	buildRecord := func() credrotation.Record { return a.BuildPublishedRecord(value, a.request.Password) }
+	return a.releaseLock(ctx, buildRecord, operations...)
+}
+
+// describeError names the field of a refusal, and removes secrets and the passwords of s.
+func (c *Credential) describeError(err error, s snapshot, secrets ...string) error {
+	if refusal, isRefusal := errors.AsType[*credrotation.Refusal](err); isRefusal {
+		err = c.newFieldError(refusal.Field, refusal.Cause)
+	}
+	secrets = append(secrets, strings.TrimSpace(string(s.connection.Value)), s.Record.PendingPassword)
+	// No server quotes a login's password. One that a person chose may be a word of the message, which would reveal it.
+	if c.Engine == config.EngineCommand {
+		secrets = append(secrets, s.PublishedPassword, s.Record.PublishedPassword)
+	}
+	return redactError(err, secrets...)
 }
 
 // redactedError keeps the identity of an error whose text was changed.

@@ -7,7 +7,6 @@ import (
 	"math"
 	"os/exec"
 	"path"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -79,11 +78,14 @@ func (r *Rotator) checkWriteAccess(ctx context.Context) error {
 	})
 }
 
-// probeWrite reads key, and undeletes a version that cannot exist, which changes nothing.
+// newWriteProbe undeletes a version that cannot exist, which needs write access to key and changes nothing.
+func newWriteProbe(key string) client.Operation { return client.NewUndelete(key, math.MaxInt64) }
+
+// probeWrite tests read and write access to key.
 func (r *Rotator) probeWrite(ctx context.Context, key string) error {
 	_, err := r.session.Get(ctx, key)
 	if err == nil || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataKey) {
-		_, err = r.session.Commit(ctx, client.NewUndelete(key, math.MaxInt64))
+		_, err = r.session.Commit(ctx, newWriteProbe(key))
 	}
 	return err
 }
@@ -111,24 +113,26 @@ func checkDatabase(ctx context.Context, _ int, d *database) error {
 	if err != nil {
 		return err
 	}
-	rotatesAdministrator := false
 	for _, c := range d.credentials {
-		if c.IsAdministrator() {
-			rotatesAdministrator = true
-			if _, err := engine.ReplaceURLCredential(string(connection.Value), "", ""); err != nil {
-				return c.newFieldError("connection_key", err)
-			}
-		} else if username := engine.GetURLUsername(string(connection.Value)); slices.Contains(c.Usernames, username) {
-			return c.newFieldError("usernames", fmt.Errorf("%q is the administrator, whose rotation must have connection_key as its key", username))
+		s := c.buildConnectionSnapshot(connection)
+		s.AdministratorUsername = databaseEngine.GetAdministrator()
+		if err := s.CheckAttempt(c.policy); err != nil {
+			return c.describeError(err, s)
 		}
 	}
 	err = runConcurrently(ctx, d.credentials, d.maxConnections, func(ctx context.Context, _ int, c *Credential) error {
 		return c.checkUsers(ctx, databaseEngine)
 	})
+	if err == nil && d.administrator != nil && d.administrator.Database != "" {
+		s := d.administrator.buildConnectionSnapshot(connection)
+		loginContext, cancel := context.WithTimeout(ctx, userCheckTimeout)
+		defer cancel()
+		err = d.administrator.describeError(d.administrator.checkLogin(loginContext, s, s.GetPublishedCredential()), s)
+	}
 	switch {
 	case err == nil || errors.Is(err, config.ErrInvalid):
 		return err
-	case errors.Is(err, engine.ErrLoginRefused) && !rotatesAdministrator: // Otherwise a pending password may be in effect.
+	case errors.Is(err, engine.ErrLoginRefused) && d.administrator == nil: // Otherwise its record may have the password.
 		return first.newFieldError("connection_key", err)
 	default:
 		first.rotator.logger.Warn("cannot check the database's users", "connection_key", first.ConnectionKey, "error", err)
@@ -136,14 +140,22 @@ func checkDatabase(ctx context.Context, _ int, d *database) error {
 	}
 }
 
+// buildConnectionSnapshot omits the published key, whose value must not stop the rotations of other keys.
+func (c *Credential) buildConnectionSnapshot(connection client.Secret) snapshot {
+	s := snapshot{connection: client.GetResult{Secret: connection}}
+	c.parseCredentials(&s)
+	return s
+}
+
 func (c *Credential) checkUsers(ctx context.Context, databaseEngine engine.Engine) error {
 	ctx, cancel := context.WithTimeout(ctx, userCheckTimeout)
 	defer cancel()
 	for _, username := range c.Usernames {
-		if err := databaseEngine.CheckUser(ctx, username); errors.Is(err, engine.ErrUnknownUser) {
+		request := engine.Request{Username: username, Rotation: c.Rotation}
+		if err := databaseEngine.CheckUser(ctx, request); errors.Is(err, engine.ErrUnknownUser) {
 			return c.newFieldError("usernames", fmt.Errorf("%q: %w", username, err))
 		} else if err != nil {
-			return err
+			return c.describeError(err, snapshot{})
 		}
 	}
 	return nil

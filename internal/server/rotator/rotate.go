@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
@@ -18,6 +20,8 @@ const (
 	shutdownTimeout  = 3 * time.Second
 	minConflictDelay = 50 * time.Millisecond
 	lockPollInterval = time.Second
+	// checkStepName stands for the decision before the first step, in errors and metrics.
+	checkStepName = "check"
 )
 
 // Result is the outcome of a requested rotation.
@@ -26,9 +30,19 @@ type Result struct {
 	Err error
 }
 
+// stepError is the failure of an attempt.
+type stepError struct {
+	stepName string
+	cause    error
+}
+
+func (e *stepError) Error() string { return fmt.Sprintf("step %s: %v", e.stepName, e.cause) }
+func (e *stepError) Unwrap() error { return e.cause }
+
 // RotateNow rotates credentials concurrently, and calls onResult for each, one call at a time. With
 // revokesPrevious it rotates until none of the earlier passwords is valid. A request that fails after its
-// first step stays in the store, where a running rotator finds it.
+// first step stays in the store, where a running rotator finds it. A revocation is saved before it waits
+// for anything.
 //
 // Administrators finish first, because the other credentials log in with their passwords.
 func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious bool, onResult func(Result)) {
@@ -40,19 +54,30 @@ func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious b
 			administrators.Add(1)
 		}
 	}
-	results := make(chan Result)
+	results, requestSlots := make(chan Result), semaphore.NewWeighted(maxConcurrentReads)
 	for _, credential := range credentials {
 		go func() {
+			var err error
+			request := &rotationRequest{revokesPrevious: revokesPrevious}
+			if revokesPrevious {
+				err = credential.saveRequest(ctx, request, requestSlots)
+			}
 			if credential.IsAdministrator() {
 				defer administrators.Done()
-			} else {
+			} else if err == nil {
 				administrators.Wait()
 			}
-			err := credential.rotateNow(ctx, 0, revokesPrevious)
-			if errors.Is(err, client.ErrNoQuorum) { // Each remaining credential would wait for the same timeout.
+			if err == nil {
+				err = credential.rotateNow(ctx, request)
+			}
+			// Each remaining credential would wait for the same timeout. But a step may have had only the end of one.
+			if _, isStepError := errors.AsType[*stepError](err); errors.Is(err, client.ErrNoQuorum) && !isStepError {
 				cancel(err)
 			} else if errors.Is(err, context.Canceled) {
 				err = context.Cause(ctx)
+			}
+			if err != nil && revokesPrevious && !request.isSaved {
+				err = fmt.Errorf("the revocation may not be saved: %w", err)
 			}
 			results <- Result{Key: credential.Key, Err: err}
 		}()
@@ -62,15 +87,29 @@ func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious b
 	}
 }
 
-// rotateNow returns once any rotator has published requiredGeneration. If that is 0, it is computed.
-func (c *Credential) rotateNow(ctx context.Context, requiredGeneration uint64, revokesPrevious bool) error {
-	if err := c.database.attemptSlots.Acquire(ctx, 1); err != nil {
-		return err
+// rotationRequest is a request to rotate one credential now.
+type rotationRequest struct {
+	// requiredGeneration fulfills the request. If it is 0, the first read sets it.
+	requiredGeneration uint64
+	revokesPrevious    bool
+	// isSaved reports that saveRequest has succeeded.
+	isSaved bool
+}
+
+// addToRecord adds the request to the record of s, unless that fulfills it.
+func (r *rotationRequest) addToRecord(s *snapshot, policy credrotation.Policy) (isComplete, isChanged bool) {
+	r.requiredGeneration = cmp.Or(r.requiredGeneration, s.ComputeRequiredGeneration(policy, r.revokesPrevious))
+	if s.Record.Generation >= r.requiredGeneration {
+		return true, false
 	}
-	defer c.database.attemptSlots.Release(1)
+	return false, s.Record.AddRequest(r.requiredGeneration, r.revokesPrevious)
+}
+
+// repeatUntilComplete calls advance until it is complete, or fails for another cause than contention.
+func repeatUntilComplete(ctx context.Context, advance func() (isComplete bool, err error)) error {
 	backoff := retry.Backoff{MinDelay: minConflictDelay, MaxDelay: lockPollInterval}
 	for ctx.Err() == nil {
-		isComplete, err := c.advanceRequest(ctx, &requiredGeneration, revokesPrevious)
+		isComplete, err := advance()
 		if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrRateLimited) {
 			err = backoff.Wait(ctx)
 		}
@@ -81,22 +120,52 @@ func (c *Credential) rotateNow(ctx context.Context, requiredGeneration uint64, r
 	return ctx.Err()
 }
 
-// advanceRequest runs at most one attempt toward requiredGeneration, which its first read sets.
-func (c *Credential) advanceRequest(ctx context.Context, requiredGeneration *uint64, revokesPrevious bool) (isComplete bool, err error) {
+// saveRequest saves request in the record, even if another rotator holds the lock.
+func (c *Credential) saveRequest(ctx context.Context, request *rotationRequest, slots *semaphore.Weighted) error {
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return repeatUntilComplete(ctx, func() (bool, error) {
+		s, err := c.readSnapshot(ctx)
+		if err == nil {
+			err = c.describeError(s.CheckAttempt(c.policy), s)
+		}
+		if err != nil {
+			return false, err
+		}
+		if _, isChanged := request.addToRecord(&s, c.policy); isChanged {
+			err = c.updateRecord(ctx, s)
+		}
+		request.isSaved = err == nil
+		return request.isSaved, err
+	})
+}
+
+// rotateNow returns once any rotator has fulfilled request.
+func (c *Credential) rotateNow(ctx context.Context, request *rotationRequest) error {
+	return repeatUntilComplete(ctx, func() (bool, error) { return c.advanceRequest(ctx, request) })
+}
+
+// advanceRequest runs at most one attempt for request.
+func (c *Credential) advanceRequest(ctx context.Context, request *rotationRequest) (isComplete bool, err error) {
+	releaseSlot, err := c.acquireSlot(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer releaseSlot()
 	s, err := c.readSnapshot(ctx)
 	if err != nil {
 		return false, err
 	}
-	*requiredGeneration = cmp.Or(*requiredGeneration, s.ComputeRequiredGeneration(c.policy, revokesPrevious))
-	if s.Record.Generation >= *requiredGeneration {
+	if isComplete, _ = request.addToRecord(&s, c.policy); isComplete {
 		return true, nil
 	}
-	s.Record.RequiredGeneration = max(s.Record.RequiredGeneration, *requiredGeneration)
 	if time.Now().Before(s.GetStartTime(c.policy)) {
 		return false, errLocked
 	}
 	err = c.runAttempt(ctx, s)
-	return err == nil && s.Record.Generation+1 >= *requiredGeneration, err
+	return err == nil && s.Record.Generation+1 >= request.requiredGeneration, err
 }
 
 // runAttempt runs all steps. It returns client.ErrConflict if another rotator or writer came first.
@@ -104,7 +173,11 @@ func (c *Credential) runAttempt(parent context.Context, s snapshot) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(parent))
 	defer cancel()
 	defer context.AfterFunc(parent, func() { time.AfterFunc(shutdownTimeout, cancel) })()
-	attempt, deadline := c.newAttempt(s), time.Now().Add(c.GetTimeout())
+	attempt, err := c.newAttempt(ctx, s)
+	if err != nil {
+		return c.countFailure(checkStepName, c.saveFailure(ctx, s, err))
+	}
+	deadline := time.Now().Add(c.GetTimeout())
 	for attempt.Step != credrotation.StepDone {
 		if attempt.Step == credrotation.StepUnlock { // The failure may be the timeout itself.
 			deadline = time.Now().Add(c.GetTimeout())
@@ -115,13 +188,26 @@ func (c *Credential) runAttempt(parent context.Context, s snapshot) error {
 		c.rotator.metrics.stepDurations.WithLabelValues(c.Engine, step.String()).Observe(time.Since(startTime).Seconds())
 		cancelStep()
 	}
-	if attempt.Err == nil {
+	switch {
+	case attempt.Err == nil && attempt.IsRepublication:
+		c.rotator.logger.Warn("the key or its record was changed; published a working password again",
+			"key", c.Key, "username", attempt.request.Username)
+		return nil
+	case attempt.Err == nil:
 		c.rotator.metrics.rotations.WithLabelValues(c.Engine).Inc()
 		c.rotator.logger.Info("published a new password", "key", c.Key, "username", attempt.request.Username, "was_interrupted", s.Record.PendingPassword != "")
 		return nil
+	case attempt.IsRepublication, attempt.FailedStep == credrotation.StepLock:
+		return c.countFailure(attempt.FailedStep.String(), c.saveFailure(ctx, s, attempt.Err))
+	default:
+		return c.countFailure(attempt.FailedStep.String(), attempt.Err)
 	}
-	if !errors.Is(attempt.Err, client.ErrConflict) {
-		c.rotator.metrics.failures.WithLabelValues(c.Engine, attempt.FailedStep.String()).Inc()
+}
+
+// countFailure updates the metrics, and returns a stepError.
+func (c *Credential) countFailure(stepName string, cause error) error {
+	if !errors.Is(cause, client.ErrConflict) {
+		c.rotator.metrics.failures.WithLabelValues(c.Engine, stepName).Inc()
 	}
-	return fmt.Errorf("step %s: %w", attempt.FailedStep, attempt.Err)
+	return &stepError{stepName: stepName, cause: cause}
 }

@@ -3,6 +3,7 @@
 package rotator
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,10 +18,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
-
-// attemptsPerConnection keeps a database busy while other attempts wait for the store, and lets their
-// writes share frames.
-const attemptsPerConnection = 8
 
 // Rotator rotates the credentials of one configuration. It is safe for concurrent use.
 type Rotator struct {
@@ -47,15 +44,19 @@ type Credential struct {
 
 // database is what the credentials with one engine and connection_key share.
 type database struct {
-	credentials    []*Credential
+	credentials []*Credential
+	// administrator is the credential whose key is the connection_key, or nil.
+	administrator  *Credential
 	maxConnections int
-	// A database that does not answer fills only its own slots.
-	attemptSlots, connectionSlots *semaphore.Weighted
+	// An attempt takes its slot before its timeout starts. A database that does not answer fills only its own slots.
+	attemptSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// engine was created from engineVersion of the connection_key.
 	engine        engine.Engine
 	engineVersion uint64
+	// alternativeEngines log in with other credentials than that version has. The keys are their URLs.
+	alternativeEngines map[string]engine.Engine
 }
 
 // New returns a rotator, without any I/O. The caller must call Close.
@@ -66,12 +67,15 @@ func New(settings *config.Rotator, session *client.Session, readTimeout time.Dur
 		rotation := &settings.Rotations[index]
 		name := [2]string{rotation.Engine, rotation.ConnectionKey}
 		if databases[name] == nil {
-			databases[name] = newDatabase(rotation.Engine, settings.MaxConnections)
+			databases[name] = newDatabase(settings.MaxConnections)
 			r.databases = append(r.databases, databases[name])
 		}
 		credential := &Credential{
 			Rotation: rotation, rotator: r, database: databases[name], index: index, stateKey: settings.GetStateKey(rotation),
 			policy: credrotation.Policy{Usernames: rotation.Usernames, Period: rotation.Period.Duration, LockTimeout: rotation.GetTimeout()},
+		}
+		if rotation.IsAdministrator() {
+			credential.policy.IsAdministrator, credential.database.administrator = true, credential
 		}
 		credential.dueTimeNs.Store(time.Now().UnixNano())
 		r.credentials = append(r.credentials, credential)
@@ -80,25 +84,38 @@ func New(settings *config.Rotator, session *client.Session, readTimeout time.Dur
 	return r
 }
 
-func newDatabase(engineName string, maxConnections int) *database {
-	maxAttempts := maxConnections * attemptsPerConnection
-	if engineName == config.EngineCommand { // A program may need the whole timeout, which leaves none for a queue.
-		maxAttempts = maxConnections
-	}
+func newDatabase(maxConnections int) *database {
 	return &database{
-		maxConnections:  maxConnections,
-		attemptSlots:    semaphore.NewWeighted(int64(maxAttempts)),
-		connectionSlots: semaphore.NewWeighted(int64(maxConnections)),
+		maxConnections: maxConnections, attemptSlots: semaphore.NewWeighted(int64(maxConnections)),
+		alternativeEngines: map[string]engine.Engine{},
 	}
+}
+
+// acquireSlot waits until the credential may start an attempt. An administrator without a second user takes every
+// slot, so that no other attempt logs in with the password that it ends.
+func (c *Credential) acquireSlot(ctx context.Context) (releaseSlot func(), err error) {
+	slotCount := int64(1)
+	if c.IsAdministrator() && len(c.Usernames) < 2 {
+		slotCount = int64(c.database.maxConnections)
+	}
+	return func() { c.database.attemptSlots.Release(slotCount) }, c.database.attemptSlots.Acquire(ctx, slotCount)
 }
 
 // Close closes the database connections, without waiting for a server that does not answer.
 func (r *Rotator) Close() {
 	for _, database := range r.databases {
-		if database.engine != nil {
-			go database.engine.Close()
-		}
+		database.closeEngines()
 	}
+}
+
+func (d *database) closeEngines() {
+	if d.engine != nil {
+		go d.engine.Close()
+	}
+	for _, alternative := range d.alternativeEngines {
+		go alternative.Close()
+	}
+	clear(d.alternativeEngines)
 }
 
 // SelectCredentials returns the credentials with these keys, each once, or all if there is no key.
@@ -137,12 +154,33 @@ func (c *Credential) getEngine(connection client.GetResult) (engine.Engine, erro
 		if err != nil {
 			return nil, c.newFieldError("connection_key", fmt.Errorf("the value of %s: %w", c.ConnectionKey, err))
 		}
-		if d.engine != nil {
-			go d.engine.Close()
-		}
+		d.closeEngines()
 		d.engine, d.engineVersion = replacement, connection.Version
 	}
 	return d.engine, nil
+}
+
+// getLoginEngine is getEngine, except that for an administrator's rotation the engine logs in with credential.
+// Engines are kept, because each remembers a refusal of its password.
+func (c *Credential) getLoginEngine(s snapshot, credential credrotation.Value) (engine.Engine, error) {
+	if !c.IsAdministrator() || credential == s.GetPublishedCredential() {
+		return c.getEngine(s.connection)
+	}
+	connection, err := engine.ReplaceURLCredential(string(s.PublishedValue), credential.Username, credential.Password)
+	if err != nil {
+		return nil, err
+	}
+	d := c.database
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.alternativeEngines[connection] == nil {
+		alternative, err := engine.New(c.Engine, connection, 1)
+		if err != nil {
+			return nil, err
+		}
+		d.alternativeEngines[connection] = alternative
+	}
+	return d.alternativeEngines[connection], nil
 }
 
 func (c *Credential) newFieldError(field string, cause error) error {

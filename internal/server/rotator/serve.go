@@ -3,6 +3,7 @@ package rotator
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -77,10 +78,11 @@ func (c *Credential) followSchedule(ctx context.Context) {
 
 // rotateIfDue returns the delay until its next call.
 func (c *Credential) rotateIfDue(ctx context.Context) (time.Duration, error) {
-	if err := c.database.attemptSlots.Acquire(ctx, 1); err != nil {
+	releaseSlot, err := c.acquireSlot(ctx)
+	if err != nil {
 		return 0, err
 	}
-	defer c.database.attemptSlots.Release(1)
+	defer releaseSlot()
 	s, err := c.readSnapshot(ctx)
 	if err != nil {
 		return 0, err
@@ -94,7 +96,7 @@ func (c *Credential) rotateIfDue(ctx context.Context) (time.Duration, error) {
 		}
 		c.recordDueTime(time.Now().Add(c.Period.Duration))
 		return 0, nil
-	case s.Record.IsLocked:
+	case s.Record.IsLocked, s.AdministratorBusyUntil.After(s.GetDueTime(c.policy)):
 		return min(delay, lockPollInterval), nil
 	default:
 		return min(delay, maxPollInterval-rand.N(maxPollInterval/2)), nil
@@ -109,33 +111,32 @@ func (d *database) repairPasswords(ctx context.Context) {
 		if !isRepaired {
 			retry.SleepFor(ctx, loginCheckInterval)
 		}
-		// A program does not tell a refusal from an outage, and a refused administrator can repair nothing.
+		// A refused administrator can repair nothing.
 		c := d.credentials[index%len(d.credentials)]
-		isRepaired = c.Engine != config.EngineCommand && !c.IsAdministrator() && c.rotateIfRefused(ctx)
+		isRepaired = !c.IsAdministrator() && c.rotateIfRefused(ctx)
 	}
 }
 
-// rotateIfRefused leaves other errors to followSchedule, which logs and retries them.
+// rotateIfRefused acts only on a refusal of the password itself, because a rotation ends the previous one early.
 func (c *Credential) rotateIfRefused(ctx context.Context) (isRepaired bool) {
 	s, err := c.readSnapshot(ctx)
-	if err != nil || s.GetDueTime(c.policy).IsZero() {
+	if err != nil || s.GetDueTime(c.policy).IsZero() || s.CheckAttempt(c.policy) != nil {
 		return false
 	}
-	if err = c.checkPublishedLogin(ctx, s); !errors.Is(err, engine.ErrLoginRefused) {
-		return false
+	err = c.describeError(c.checkLogin(ctx, s, s.GetPublishedCredential()), s)
+	mayBeRefused := errors.Is(err, engine.ErrLoginRefused) || (err != nil && c.Engine == config.EngineCommand)
+	switch {
+	case ctx.Err() != nil:
+	case errors.Is(err, engine.ErrPasswordRefused):
+		c.rotator.logger.Warn("the database refuses the published password; rotating", "key", c.Key, "error", err)
+		// If s is outdated, that generation is already published.
+		return c.rotateNow(ctx, &rotationRequest{requiredGeneration: s.ComputeRequiredGeneration(c.policy, false)}) == nil
+	case mayBeRefused:
+		err = c.saveFailure(ctx, s, fmt.Errorf("test of the published password: %w", err))
+		c.rotator.logger.Warn("cannot log in with the published password", "key", c.Key, "error", err)
+	case err == nil && s.Record.LastError != "":
+		s.Record.LastError = ""
+		_ = c.updateRecord(ctx, s) // The next test repeats it.
 	}
-	c.rotator.logger.Warn("the database refuses the published password; rotating", "key", c.Key, "error", err)
-	// If s is outdated, that generation is already published.
-	return c.rotateNow(ctx, s.ComputeRequiredGeneration(c.policy, false), false) == nil
-}
-
-func (c *Credential) checkPublishedLogin(ctx context.Context, s snapshot) error {
-	databaseEngine, err := c.getEngine(s.connection)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.GetTimeout())
-	defer cancel()
-	request := engine.Request{Username: s.PublishedUsername, Password: s.publishedPassword, Rotation: c.Rotation}
-	return redactError(databaseEngine.CheckLogin(ctx, request), request.Password)
+	return false
 }

@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
@@ -15,7 +17,6 @@ import (
 type snapshot struct {
 	credrotation.Observation
 	state, published, connection client.GetResult
-	publishedPassword            string
 }
 
 func (c *Credential) readSnapshot(ctx context.Context) (s snapshot, err error) {
@@ -25,15 +26,19 @@ func (c *Credential) readSnapshot(ctx context.Context) (s snapshot, err error) {
 	if c.ConnectionKey != "" && !c.IsAdministrator() {
 		keys = append(keys, c.ConnectionKey)
 	}
+	connectionIndex, administrator := len(keys)-1, c.database.administrator
+	if administrator != nil && administrator != c {
+		keys = append(keys, administrator.stateKey)
+	}
 	results, err := c.rotator.session.GetMany(ctx, keys...)
 	if err != nil {
 		return s, err
 	}
 	s.state, s.published = results[0], results[1]
 	if c.ConnectionKey != "" {
-		s.connection = results[len(results)-1]
+		s.connection = results[connectionIndex]
 	}
-	for _, result := range results {
+	for _, result := range results[:connectionIndex+1] {
 		if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {
 			return s, fmt.Errorf("read %s: %w", result.Key, result.Err)
 		}
@@ -42,21 +47,38 @@ func (c *Credential) readSnapshot(ctx context.Context) (s snapshot, err error) {
 		return s, fmt.Errorf("the value of %s is no rotator's record; delete that key or change state_prefix", c.stateKey)
 	}
 	s.RecordTime, s.PublishedTime, s.PublishedValue = s.state.CreatedAt, s.published.CreatedAt, s.published.Value
-	if c.IsAdministrator() {
-		s.PublishedUsername = engine.GetURLUsername(string(s.PublishedValue))
-	} else {
-		var value credrotation.Value
-		_ = json.Unmarshal(s.PublishedValue, &value) // Any other value names no user.
-		s.PublishedUsername, s.publishedPassword = value.Username, value.Password
+	s.PublishedVersion, s.HasExpiry = s.published.CurrentVersion, !s.published.DeletionTime.IsZero()
+	_, s.WasRotated = s.published.CustomMetadata[credrotation.PeriodMetadataName]
+	c.parseCredentials(&s)
+	if connectionIndex+1 < len(results) {
+		s.AdministratorBusyUntil = administrator.getBusyTime(results[connectionIndex+1], s.AdministratorUsername)
 	}
 	return s, nil
 }
 
-// encodeValue returns the value to publish in place of previous.
-func (c *Credential) encodeValue(previous []byte, username, password string) ([]byte, error) {
-	if c.IsAdministrator() {
-		connection, err := engine.ReplaceURLCredential(string(previous), username, password)
-		return []byte(connection), err
+// parseCredentials sets the fields of s that follow from the values of the key and the connection_key.
+func (c *Credential) parseCredentials(s *snapshot) {
+	connection := string(s.connection.Value)
+	s.ConnectionErr = s.connection.Err
+	if c.Engine != config.EngineCommand {
+		s.AdministratorUsername = engine.GetURLUsername(connection)
 	}
-	return json.Marshal(credrotation.Value{Username: username, Password: password})
+	if !c.IsAdministrator() {
+		object := parseObject(s.PublishedValue)
+		s.PublishedUsername, s.PublishedPassword = object.Username, object.Password
+		s.HasPasswordCopy = object.hasPasswordCopy()
+	} else if s.ConnectionErr == nil {
+		s.PublishedUsername, s.PublishedPassword = s.AdministratorUsername, engine.GetURLPassword(connection)
+		_, s.ConnectionErr = engine.ReplaceURLCredential(connection, "", "")
+	}
+}
+
+// getBusyTime returns until when the lock in state, an administrator's record, keeps others from logging in as
+// username. After the lock's expiry, it leaves a successor the time to take over.
+func (c *Credential) getBusyTime(state client.GetResult, username string) time.Time {
+	o := credrotation.Observation{RecordTime: state.CreatedAt}
+	if json.Unmarshal(state.Value, &o.Record) != nil || !o.Record.IsLocked || o.Record.PendingUsername != username {
+		return time.Time{}
+	}
+	return o.GetStartTime(c.policy).Add(2 * lockPollInterval)
 }

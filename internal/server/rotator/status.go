@@ -30,6 +30,9 @@ func ReadStatuses(ctx context.Context, credentials []*Credential) ([]Status, err
 			Key: c.Key, Engine: c.Engine, State: c.describeState(s), Username: s.PublishedUsername, Generation: s.Record.Generation,
 			RotatedAt: s.PublishedTime, DueAt: s.GetDueTime(c.policy), LastError: s.Record.LastError,
 		}
+		if refusal := c.describeError(s.CheckAttempt(c.policy), s); refusal != nil {
+			statuses[index].State, statuses[index].LastError = "failing", refusal.Error()
+		}
 		return err
 	})
 }

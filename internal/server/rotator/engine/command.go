@@ -34,10 +34,14 @@ type commandInput struct {
 type commandOutput struct {
 	Password string `json:"password"`
 	Error    string `json:"error"`
+	// IsRefused distinguishes a wrong password from an outage.
+	IsRefused bool `json:"is_refused"`
 }
 
 // CheckUser accepts any name, because only the program knows the users.
-func (e *commandEngine) CheckUser(context.Context, string) error { return nil }
+func (e *commandEngine) CheckUser(context.Context, Request) error { return nil }
+
+func (e *commandEngine) GetAdministrator() string { return "" }
 
 func (e *commandEngine) Close() {}
 
@@ -78,12 +82,16 @@ func (e *commandEngine) runProgram(ctx context.Context, action string, request R
 	err = command.Run()
 	isValid := len(bytes.TrimSpace(stdout.content)) == 0 || json.Unmarshal(stdout.content, &output) == nil
 	switch {
+	case output.IsRefused:
+		reason := cmp.Or(output.Error, "is_refused=true")
+		return output, fmt.Errorf("%s, action %s: %w: %s", program, action, ErrPasswordRefused, reason)
 	case output.Error != "":
 		return output, fmt.Errorf("%s, action %s: %s", program, action, output.Error)
 	case err != nil:
 		return output, fmt.Errorf("%s, action %s: %w", program, action, cmp.Or(ctx.Err(), err))
 	case !isValid:
-		return output, fmt.Errorf("%s, action %s: standard output is neither empty nor a JSON object of strings", program, action)
+		return output, fmt.Errorf("%s, action %s: standard output is neither empty nor a JSON object of the expected types",
+			program, action)
 	}
 	return output, nil
 }

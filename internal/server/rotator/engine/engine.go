@@ -4,6 +4,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/redact"
@@ -11,8 +12,10 @@ import (
 )
 
 var (
-	// ErrLoginRefused reports that a server has refused a username and password.
+	// ErrLoginRefused reports that a server has refused a user, whether for its password, its state or its address.
 	ErrLoginRefused = errors.New("login refused")
+	// ErrPasswordRefused is the ErrLoginRefused with which a server answers a wrong password.
+	ErrPasswordRefused = fmt.Errorf("%w", ErrLoginRefused)
 	// ErrUnknownUser reports a user that the server does not have.
 	ErrUnknownUser = errors.New("the user does not exist")
 )
@@ -29,10 +32,14 @@ type Request struct {
 
 // Engine is an administrator's access to one server. It is safe for concurrent use.
 type Engine interface {
-	// CheckUser logs in as the administrator, and returns ErrUnknownUser if it can tell that username is missing.
-	CheckUser(ctx context.Context, username string) error
+	// GetAdministrator returns the user as which the driver logs in, or "" if that is unknown.
+	GetAdministrator() string
+	// CheckUser logs in as the administrator, and returns ErrUnknownUser or a credrotation.Refusal if it can tell that
+	// the request's user is missing or unsuitable.
+	CheckUser(ctx context.Context, request Request) error
 	// OpenFence prepares a change without making it. The change takes effect before that of any fence that is
 	// opened later for the same user, or never. An abandoned fence delays others by at most the rotation's timeout.
+	// It returns a credrotation.Refusal for a server on which the change would be unsafe.
 	OpenFence(ctx context.Context, request Request) (Fence, error)
 	// CheckLogin logs in as the request's user on a new connection.
 	CheckLogin(ctx context.Context, request Request) error

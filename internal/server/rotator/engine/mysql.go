@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha1"
 	"crypto/sha256"
+	"crypto/tls"
 	"database/sql"
 	"errors"
 	"fmt"
@@ -12,14 +13,25 @@ import (
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/rivenmoor/heptad/internal/core/credrotation"
 )
 
 const (
-	mySQLAccessDenied      = 1045
-	mySQLTableAccessDenied = 1142
+	mySQLDatabaseAccessDenied = 1044
+	mySQLAccessDenied         = 1045
+	mySQLUnknownDatabase      = 1049
+	mySQLTableAccessDenied    = 1142
 )
 
-type mySQLEngine struct{ settings *mysql.Config }
+var errPlaintextConnection = &credrotation.Refusal{Field: "connection_key", Cause: errors.New(
+	"the MySQL server offers no TLS, and would receive the new password in plaintext; " +
+		"enable TLS, or accept that with tls=false in the URL")}
+
+type mySQLEngine struct {
+	settings *mysql.Config
+	guard    *loginGuard
+}
 
 func newMySQL(connection string) (Engine, error) {
 	parsed, err := parseURL(connection, mySQLSchemes)
@@ -39,18 +51,42 @@ func newMySQL(connection string) (Engine, error) {
 	settings.Passwd, _ = parsed.User.Password()
 	settings.InterpolateParams = true // Saves the round trips of prepared statements.
 	settings.Logger = &mysql.NopLogger{}
-	return &mySQLEngine{settings: settings}, nil
+	return &mySQLEngine{settings: settings, guard: newLoginGuard()}, nil
 }
 
 func (e *mySQLEngine) Close() {}
+
+func (e *mySQLEngine) GetAdministrator() string { return e.settings.User }
+
+// openSession logs in with settings, under the guard if they have the administrator's credential.
+func (e *mySQLEngine) openSession(ctx context.Context, settings *mysql.Config) (session *mySQLSession, err error) {
+	if settings.User != e.settings.User || settings.Passwd != e.settings.Passwd {
+		return connectToMySQL(ctx, settings)
+	}
+	err = e.guard.runLogin(ctx, func() error {
+		session, err = connectToMySQL(ctx, settings)
+		return err
+	})
+	return session, err
+}
 
 // mySQLSession is one connection. Unlike a sql.DB, a sql.Conn never repeats a statement on another.
 type mySQLSession struct {
 	*sql.Conn
 	pool *sql.DB
+	// isDowngraded reports that the URL prefers TLS, and the server has not offered it.
+	isDowngraded bool
 }
 
 func connectToMySQL(ctx context.Context, settings *mysql.Config) (*mySQLSession, error) {
+	settings = settings.Clone()
+	isDowngraded := settings.TLS != nil
+	if settings.TLS != nil {
+		settings.TLS.VerifyConnection = func(tls.ConnectionState) error {
+			isDowngraded = false
+			return nil
+		}
+	}
 	connector, err := mysql.NewConnector(settings)
 	if err != nil {
 		return nil, err
@@ -58,12 +94,12 @@ func connectToMySQL(ctx context.Context, settings *mysql.Config) (*mySQLSession,
 	pool := sql.OpenDB(connector)
 	connection, err := pool.Conn(ctx)
 	if errors.Is(err, &mysql.MySQLError{Number: mySQLAccessDenied}) {
-		err = fmt.Errorf("%w: %w", ErrLoginRefused, err)
+		err = fmt.Errorf("%w: %w", ErrPasswordRefused, err)
 	}
 	if err != nil {
 		return nil, errors.Join(err, pool.Close())
 	}
-	return &mySQLSession{Conn: connection, pool: pool}, nil
+	return &mySQLSession{Conn: connection, pool: pool, isDowngraded: isDowngraded}, nil
 }
 
 // Close ignores errors, which mean that the connection has already ended.
@@ -94,24 +130,25 @@ func (s *mySQLSession) listAccounts(ctx context.Context, username string) (accou
 	return accounts, rows.Err()
 }
 
-func (e *mySQLEngine) CheckUser(ctx context.Context, username string) error {
-	session, err := connectToMySQL(ctx, e.settings)
+func (e *mySQLEngine) CheckUser(ctx context.Context, request Request) error {
+	session, err := e.openSession(ctx, e.settings)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	_, err = session.listAccounts(ctx, username)
+	_, err = session.listAccounts(ctx, request.Username)
 	return err
 }
 
 // OpenFence takes a named lock, because ALTER USER commits at once. The lock lasts exactly as long as the
 // connection, so the statement runs under it or not at all. The server closes an idle connection.
 func (e *mySQLEngine) OpenFence(ctx context.Context, request Request) (Fence, error) {
-	session, err := connectToMySQL(ctx, e.settings)
+	session, err := e.openSession(ctx, e.settings)
 	if err != nil {
 		return nil, err
 	}
 	fence := &mySQLFence{mySQLSession: session, request: request}
+	fence.isPasswordSet = request.Username == e.settings.User && request.Password == e.settings.Passwd
 	if err := fence.lockUser(ctx); err != nil {
 		session.Close()
 		return nil, err
@@ -124,6 +161,8 @@ type mySQLFence struct {
 	request   Request
 	accounts  []string
 	isMariaDB bool
+	// isPasswordSet reports that the session has logged in with the password of the request.
+	isPasswordSet bool
 }
 
 func (f *mySQLFence) lockUser(ctx context.Context) (err error) {
@@ -136,14 +175,30 @@ func (f *mySQLFence) lockUser(ctx context.Context) (err error) {
 	}
 	lockName := fmt.Sprintf("heptad-rotator:%.16x", sha256.Sum256([]byte(f.request.Username))) // At most 64 characters.
 	var isLocked sql.NullBool
-	err = f.QueryRowContext(ctx, "SELECT GET_LOCK(?, ?), @@version LIKE '%MariaDB%'", lockName, timeoutSeconds).Scan(&isLocked, &f.isMariaDB)
+	// Only MariaDB executes this comment. Its option --version can remove its name from @@version.
+	row := f.QueryRowContext(ctx, "SELECT GET_LOCK(?, ?), 0 /*M! + 1 */", lockName, timeoutSeconds)
+	err = row.Scan(&isLocked, &f.isMariaDB)
+	if err == nil && f.isDowngraded && !f.isMariaDB {
+		return errPlaintextConnection
+	}
 	if err == nil && !isLocked.Bool {
 		return fmt.Errorf("another connection has held the lock %s for %d s", lockName, timeoutSeconds)
 	}
 	return err
 }
 
-func (f *mySQLFence) ApplyChange(ctx context.Context) (string, error) {
+func (f *mySQLFence) ApplyChange(ctx context.Context) (password string, err error) {
+	if !f.isPasswordSet { // A password reuse policy would refuse the repetition.
+		err = f.setPassword(ctx)
+	}
+	// From MySQL 8.0.14, an account can have a secondary password, which IDENTIFIED BY keeps.
+	if err == nil && !f.isMariaDB {
+		err = f.alterAccounts(ctx, " /*!80014 DISCARD OLD PASSWORD */")
+	}
+	return f.request.Password, err
+}
+
+func (f *mySQLFence) setPassword(ctx context.Context) error {
 	// MySQL removes passwords from the statements that it logs. MariaDB does not, so it gets the stored hash.
 	clause, secret := " IDENTIFIED BY ", f.request.Password
 	if f.isMariaDB {
@@ -152,19 +207,26 @@ func (f *mySQLFence) ApplyChange(ctx context.Context) (string, error) {
 	}
 	// The driver would take a question mark in a name for a parameter, so the statement has none.
 	if strings.ContainsAny(secret, `'\`) {
-		return "", errors.New("the pending password has a quote or a backslash, so no rotator has generated it")
+		return errors.New("the pending password has a quote or a backslash, so no rotator has generated it")
 	}
-	clause += "'" + secret + "'"
+	return f.alterAccounts(ctx, clause+"'"+secret+"'")
+}
+
+func (f *mySQLFence) alterAccounts(ctx context.Context, clause string) error {
 	_, err := f.ExecContext(ctx, "ALTER USER "+strings.Join(f.accounts, clause+", ")+clause)
-	return f.request.Password, err
+	return err
 }
 
 func (e *mySQLEngine) CheckLogin(ctx context.Context, request Request) error {
 	settings := e.settings.Clone()
 	settings.User, settings.Passwd, settings.DBName = request.Username, request.Password, request.Rotation.Database
-	session, err := connectToMySQL(ctx, settings)
+	session, err := e.openSession(ctx, settings)
 	if err == nil {
 		session.Close()
+	}
+	if errors.Is(err, &mysql.MySQLError{Number: mySQLDatabaseAccessDenied}) ||
+		errors.Is(err, &mysql.MySQLError{Number: mySQLUnknownDatabase}) {
+		return &credrotation.Refusal{Field: "database", Cause: err}
 	}
 	return err
 }

@@ -10,11 +10,15 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"strings"
+	"io"
+	"net"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/rivenmoor/heptad/internal/core/credrotation"
 )
 
 const (
@@ -22,19 +26,28 @@ const (
 	scramIterationCount = 4096
 	scramSaltBytes      = 16
 
+	sqlStateProtocolViolation     = "08P01"
+	sqlStateInvalidCatalogName    = "3D000"
 	sqlStateInvalidAuthorization  = "28000"
 	sqlStateInvalidPassword       = "28P01"
 	sqlStateInsufficientPrivilege = "42501"
 )
 
+// pgBouncerRefusals are PgBouncer's messages for a wrong password. Their SQLSTATE, 08P01, is also that of its outages.
+var pgBouncerRefusals = []string{"SASL authentication failed", "password authentication failed"}
+
 // postgreSQLEngine pools the administrator's connections, because a login costs the server more than a change.
-type postgreSQLEngine struct{ pool *pgxpool.Pool }
+type postgreSQLEngine struct {
+	pool  *pgxpool.Pool
+	guard *loginGuard
+}
 
 func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
-	if _, err := parseURL(connection, postgreSQLSchemes); err != nil {
+	parsed, err := parseURL(connection, postgreSQLSchemes)
+	if err != nil {
 		return nil, err
 	}
-	settings, err := pgxpool.ParseConfig(strings.TrimSpace(connection))
+	settings, err := pgxpool.ParseConfig(parsed.String())
 	if err != nil {
 		return nil, errInvalidParameters
 	}
@@ -45,17 +58,53 @@ func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
 	settings.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"    // The quoting of names assumes it.
 	settings.ConnConfig.RuntimeParams["application_name"] = "heptad-rotator"
 	pool, err := pgxpool.NewWithConfig(context.Background(), settings)
-	return &postgreSQLEngine{pool: pool}, err
+	return &postgreSQLEngine{pool: pool, guard: newLoginGuard()}, err
 }
 
 func (e *postgreSQLEngine) Close() { e.pool.Close() }
 
-func (e *postgreSQLEngine) CheckUser(ctx context.Context, username string) error {
-	result, err := e.pool.Exec(ctx, "SELECT FROM pg_catalog.pg_roles WHERE rolname = $1", username)
-	if err == nil && result.RowsAffected() == 0 {
+func (e *postgreSQLEngine) GetAdministrator() string { return e.pool.Config().ConnConfig.User }
+
+func (e *postgreSQLEngine) acquireConnection(ctx context.Context) (connection *pgxpool.Conn, err error) {
+	err = e.guard.runLogin(ctx, func() error {
+		connection, err = e.pool.Acquire(ctx)
+		return classifyPostgreSQLError(err)
+	})
+	return connection, err
+}
+
+func (e *postgreSQLEngine) CheckUser(ctx context.Context, request Request) error {
+	connection, err := e.acquireConnection(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Release()
+	result, err := connection.Exec(ctx, "SELECT FROM pg_catalog.pg_roles WHERE rolname = $1", request.Username)
+	if err != nil {
+		return err
+	}
+	if result.RowsAffected() == 0 {
 		return ErrUnknownUser
 	}
-	return classifyPostgreSQLError(err)
+	return checkAdminOption(ctx, connection, request)
+}
+
+// checkAdminOption refuses an administrator that could not change the other one's password in the next rotation.
+func checkAdminOption(ctx context.Context, connection *pgxpool.Conn, request Request) error {
+	usernames := request.Rotation.Usernames
+	if !request.Rotation.IsAdministrator() || len(usernames) < 2 {
+		return nil
+	}
+	nextUsername := usernames[(slices.Index(usernames, request.Username)+1)%len(usernames)]
+	result, err := connection.Exec(ctx, `SELECT FROM pg_catalog.pg_roles AS member, pg_catalog.pg_roles AS target
+WHERE member.rolname = $1 AND target.rolname = $2 AND NOT member.rolsuper
+AND pg_catalog.current_setting('server_version_num')::integer >= 160000
+AND NOT pg_catalog.pg_has_role(member.oid, target.oid, 'MEMBER WITH ADMIN OPTION')`, request.Username, nextUsername)
+	if err == nil && result.RowsAffected() > 0 {
+		return &credrotation.Refusal{Field: "usernames", Cause: fmt.Errorf("%q lacks ADMIN OPTION on %q, which two roles cannot "+
+			"have on each other; use two superusers, or one administrator without usernames", request.Username, nextUsername)}
+	}
+	return err
 }
 
 // OpenFence runs ALTER ROLE in a transaction that it leaves open. That locks the role's row, so a later change
@@ -65,9 +114,13 @@ func (e *postgreSQLEngine) OpenFence(ctx context.Context, request Request) (Fenc
 	if err != nil {
 		return nil, err
 	}
-	connection, err := e.pool.Acquire(ctx)
+	connection, err := e.acquireConnection(ctx)
 	if err != nil {
-		return nil, classifyPostgreSQLError(err)
+		return nil, err
+	}
+	if err := checkAdminOption(ctx, connection, request); err != nil {
+		connection.Release()
+		return nil, err
 	}
 	// ALTER ROLE takes no parameters. The verifier has no quote or backslash.
 	_, err = connection.Exec(ctx, fmt.Sprintf(`BEGIN;
@@ -96,28 +149,62 @@ func (f *postgreSQLFence) Close() { f.connection.Release() }
 
 func (e *postgreSQLEngine) CheckLogin(ctx context.Context, request Request) error {
 	settings := &e.pool.Config().ConnConfig.Config
+	logIn := func() error { return logInToPostgreSQL(ctx, settings, request.Rotation.Database) }
+	// A URL without a password leaves it to the environment.
+	if request.Username == settings.User && cmp.Or(request.Password, settings.Password) == settings.Password {
+		return e.guard.runLogin(ctx, logIn)
+	}
 	settings.User, settings.Password = request.Username, request.Password
-	settings.Database = cmp.Or(request.Rotation.Database, settings.Database)
+	return logIn()
+}
+
+func logInToPostgreSQL(ctx context.Context, settings *pgconn.Config, database string) error {
+	settings.Database = cmp.Or(database, settings.Database)
 	connection, err := pgconn.ConnectConfig(ctx, settings)
 	if err == nil {
 		return connection.Close(ctx)
 	}
-	// The server checks CONNECT after the password, and the user needs no access to the administrator's database.
-	if request.Rotation.Database == "" && getSQLState(err) == sqlStateInsufficientPrivilege {
-		return nil
+	for _, serverError := range listServerErrors(err) {
+		lacksPrivilege := serverError.Code == sqlStateInsufficientPrivilege
+		// The server checks CONNECT after the password, and the user needs no access to the administrator's database.
+		if database == "" && lacksPrivilege {
+			return nil
+		}
+		if database != "" && (lacksPrivilege || serverError.Code == sqlStateInvalidCatalogName) {
+			return &credrotation.Refusal{Field: "database", Cause: err}
+		}
 	}
 	return classifyPostgreSQLError(err)
 }
 
-func getSQLState(err error) string {
-	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		return serverError.Code
+// listServerErrors returns all answers in the error of a login. The driver tries each host, by default with and
+// without TLS, and joins the errors.
+func listServerErrors(err error) (serverErrors []*pgconn.PgError) {
+	var joined interface{ Unwrap() []error }
+	if errors.As(err, &joined) {
+		for _, cause := range joined.Unwrap() {
+			serverErrors = append(serverErrors, listServerErrors(cause)...)
+		}
+	} else if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
+		serverErrors = append(serverErrors, serverError)
 	}
-	return ""
+	return serverErrors
 }
 
+// classifyPostgreSQLError marks the error of a login if it is a refusal.
 func classifyPostgreSQLError(err error) error {
-	if state := getSQLState(err); state == sqlStateInvalidPassword || state == sqlStateInvalidAuthorization {
+	isUnauthorized := false
+	for _, answer := range listServerErrors(err) {
+		isPoolerRefusal := answer.Code == sqlStateProtocolViolation && slices.Contains(pgBouncerRefusals, answer.Message)
+		if answer.Code == sqlStateInvalidPassword || isPoolerRefusal {
+			return fmt.Errorf("%w: %w", ErrPasswordRefused, err)
+		}
+		isUnauthorized = isUnauthorized || answer.Code == sqlStateInvalidAuthorization
+	}
+	// pg_hba.conf may refuse only the plaintext connection that follows a broken TLS connection.
+	_, hasNetworkError := errors.AsType[net.Error](err)
+	isBroken := hasNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	if isUnauthorized && !isBroken {
 		return fmt.Errorf("%w: %w", ErrLoginRefused, err)
 	}
 	return err

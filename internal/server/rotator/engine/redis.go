@@ -1,7 +1,9 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,10 +11,24 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
+
+	"github.com/rivenmoor/heptad/internal/core/credrotation"
 )
+
+const (
+	redisDefaultUser = "default"
+	// redisFencePrefix, followed by a user's name, names the temporary user that changes its password.
+	redisFencePrefix    = "heptad-rotator:"
+	redisCleanupTimeout = time.Second
+)
+
+var errNoACLFile = &credrotation.Refusal{Field: "rewrite_config", Cause: errors.New(
+	"the Redis server has no aclfile, and cannot start after CONFIG REWRITE if an included file defines a user; " +
+		"configure an aclfile, or set rewrite_config = true if no included file does")}
 
 // disableRedisLog keeps the driver's unstructured lines, which repeat its errors, out of the server's log.
 var disableRedisLog = sync.OnceFunc(logging.Disable)
@@ -21,14 +37,15 @@ type redisEngine struct{ options redis.Options }
 
 func newRedis(connection string) (Engine, error) {
 	disableRedisLog()
-	if _, err := parseURL(connection, redisSchemes); err != nil {
+	parsed, err := parseURL(connection, redisSchemes)
+	if err != nil {
 		return nil, err
 	}
-	options, err := redis.ParseURL(strings.TrimSpace(connection))
+	options, err := redis.ParseURL(parsed.String())
 	if err != nil {
 		return nil, errInvalidParameters
 	}
-	options.DB = 0 // Users belong to the server, so all fences must be in one database.
+	options.DB = 0 // Users belong to the server, and the administrator may lack SELECT.
 	options.Protocol, options.DisableIdentity = 2, true
 	options.MaxRetries, options.DialerRetries, options.PoolSize = -1, 1, 1
 	options.ContextTimeoutEnabled = true
@@ -37,7 +54,9 @@ func newRedis(connection string) (Engine, error) {
 
 func (e *redisEngine) Close() {}
 
-// newRedisSession returns a client that dials only once, because a second connection would lack the WATCH.
+func (e *redisEngine) GetAdministrator() string { return cmp.Or(e.options.Username, redisDefaultUser) }
+
+// newRedisSession returns a client that dials only once, because a fence ends with its connection.
 func newRedisSession(options redis.Options) *redis.Client {
 	dial := redis.NewDialer(&options)
 	var hasDialed atomic.Bool
@@ -50,10 +69,10 @@ func newRedisSession(options redis.Options) *redis.Client {
 	return redis.NewClient(&options)
 }
 
-func (e *redisEngine) CheckUser(ctx context.Context, username string) error {
+func (e *redisEngine) CheckUser(ctx context.Context, request Request) error {
 	session := newRedisSession(e.options)
 	defer session.Close()
-	return checkRedisUser(ctx, session, username)
+	return checkRedisUser(ctx, session, request.Username)
 }
 
 func checkRedisUser(ctx context.Context, session *redis.Client, username string) error {
@@ -64,12 +83,21 @@ func checkRedisUser(ctx context.Context, session *redis.Client, username string)
 	return classifyRedisError(err)
 }
 
-// OpenFence watches a key that every change of the user writes, so the server discards this change after another.
+// OpenFence deletes and recreates a temporary user, and logs in as it. Deleting a user closes its connections, so
+// that ends every earlier fence. It writes no key, which a replica or a server at maxmemory would refuse.
 func (e *redisEngine) OpenFence(ctx context.Context, request Request) (Fence, error) {
-	fence := &redisFence{session: newRedisSession(e.options), key: "heptad-rotator:" + request.Username, request: request}
+	options := e.options
+	options.Username, options.Password = redisFencePrefix+request.Username, rand.Text()
+	fence := &redisFence{
+		session: newRedisSession(e.options), fencedSession: newRedisSession(options),
+		username: options.Username, request: request,
+	}
 	err := checkRedisUser(ctx, fence.session, request.Username) // ACL SETUSER would create it.
 	if err == nil {
-		err = fence.session.Do(ctx, "WATCH", fence.key).Err()
+		err = fence.saveUsers(ctx) // A server that cannot save the change must refuse before it.
+	}
+	if err == nil {
+		err = fence.createUser(ctx, options.Password)
 	}
 	if err != nil {
 		fence.Close()
@@ -79,33 +107,63 @@ func (e *redisEngine) OpenFence(ctx context.Context, request Request) (Fence, er
 }
 
 type redisFence struct {
-	session *redis.Client
-	key     string
-	request Request
+	// session is the administrator's, and fencedSession that of the temporary user with username.
+	session, fencedSession *redis.Client
+	username               string
+	hasUser                bool
+	request                Request
 }
 
-func (f *redisFence) Close() { _ = f.session.Close() } // Fails only if the connection has already ended.
+func (f *redisFence) createUser(ctx context.Context, password string) error {
+	if err := f.deleteUser(ctx); err != nil {
+		return err
+	}
+	f.hasUser = true
+	err := f.session.ACLSetUser(ctx, f.username, "reset", "on", formatRedisHash(password), "+acl|setuser").Err()
+	if err != nil {
+		return err
+	}
+	// A disabled user keeps its connections. So an interrupted attempt leaves no user that can log in.
+	return f.fencedSession.ACLSetUser(ctx, f.username, "off", "resetpass").Err()
+}
+
+func (f *redisFence) deleteUser(ctx context.Context) error {
+	f.hasUser = false
+	return f.session.ACLDelUser(ctx, f.username).Err()
+}
+
+func (f *redisFence) Close() {
+	if f.hasUser {
+		ctx, cancel := context.WithTimeout(context.Background(), redisCleanupTimeout)
+		defer cancel()
+		_ = f.deleteUser(ctx) // Otherwise the next fence deletes it.
+	}
+	_, _ = f.session.Close(), f.fencedSession.Close() // They fail only if the connection has already ended.
+}
 
 func (f *redisFence) ApplyChange(ctx context.Context) (string, error) {
-	passwordHash := fmt.Sprintf("#%x", sha256.Sum256([]byte(f.request.Password)))
-	// The commands are not pipelined: after a refused MULTI, the server would run them without the fence.
-	for _, command := range [][]any{
-		{"MULTI"}, {"SET", f.key, ""}, {"DEL", f.key}, {"ACL", "SETUSER", f.request.Username, "resetpass", passwordHash}, {"EXEC"},
-	} {
-		err := f.session.Do(ctx, command...).Err()
-		if errors.Is(err, redis.Nil) {
-			return "", errors.New("another rotator has changed the user")
-		} else if err != nil {
-			return "", fmt.Errorf("%s: %w", command[0], err)
-		}
+	err := f.fencedSession.ACLSetUser(ctx, f.request.Username, "resetpass", formatRedisHash(f.request.Password)).Err()
+	if err != nil {
+		f.hasUser = false // The user may be that of a later fence.
+		return "", fmt.Errorf("ACL SETUSER: %w", err)
+	}
+	if err := f.deleteUser(ctx); err != nil {
+		return "", fmt.Errorf("ACL DELUSER: %w", err)
 	}
 	return f.request.Password, f.saveUsers(ctx)
+}
+
+func formatRedisHash(password string) string {
+	return fmt.Sprintf("#%x", sha256.Sum256([]byte(password)))
 }
 
 // saveUsers writes the users to the file from which the server loads them at a restart, if there is one.
 func (f *redisFence) saveUsers(ctx context.Context) error {
 	err := f.session.Do(ctx, "ACL", "SAVE").Err()
 	if err != nil && strings.Contains(err.Error(), "not configured to use an ACL file") {
+		if !f.request.Rotation.RewritesConfig { // No command shows whether the configuration has an include.
+			return errNoACLFile
+		}
 		err = f.session.ConfigRewrite(ctx).Err()
 	}
 	if err != nil && !strings.Contains(err.Error(), "running without a config file") {
@@ -125,7 +183,7 @@ func (e *redisEngine) CheckLogin(ctx context.Context, request Request) error {
 
 func classifyRedisError(err error) error {
 	if redis.IsAuthError(err) {
-		return fmt.Errorf("%w: %w", ErrLoginRefused, err)
+		return fmt.Errorf("%w: %w", ErrPasswordRefused, err)
 	}
 	return err
 }

@@ -18,26 +18,58 @@ var (
 	errInvalidParameters = errors.New("the URL has an invalid port, path or query parameter, or names an unreadable file")
 )
 
-// parseURL ignores a final newline, as from echo. Its error quotes no part of connection.
+// parseURL ignores a byte order mark, and a final newline as from echo. Its error quotes no part of connection.
+// A driver must receive the String of the result, because its own parser may split connection elsewhere.
 func parseURL(connection string, schemes []string) (*url.URL, error) {
-	parsed, err := url.Parse(strings.TrimSpace(connection))
-	// An unescaped delimiter would move part of the password into the host or the path, which errors show.
-	if err != nil || parsed.Opaque != "" || !slices.Contains(schemes, parsed.Scheme) || strings.Contains(parsed.EscapedPath()+parsed.Fragment, "@") {
+	parsed, err := url.Parse(strings.TrimSpace(strings.TrimPrefix(connection, "\ufeff")))
+	if err != nil || parsed.Opaque != "" || !slices.Contains(schemes, parsed.Scheme) || mayExposePassword(parsed) {
 		return nil, fmt.Errorf("expected a URL like %s://USER:PASSWORD@HOST:PORT, with special characters percent-encoded", schemes[0])
+	}
+	// Without a path, String would omit the slashes of a URL that has only a query.
+	if parsed.Host == "" && parsed.Path == "" {
+		parsed.Path = "/"
 	}
 	return parsed, nil
 }
 
-// GetURLUsername returns the user before the host of an administrator's URL, or "" if there is none.
+// mayExposePassword reports whether a delimiter that is unescaped or missing may have moved part of the password
+// into the user, host, path or query, which errors show.
+func mayExposePassword(parsed *url.URL) bool {
+	for parameter := range strings.SplitSeq(parsed.RawQuery, "&") {
+		name, value, _ := strings.Cut(parameter, "=")
+		if strings.Contains(name, "@") || (parsed.Path == "" && strings.Contains(value, "@")) {
+			return true
+		}
+	}
+	// redis-cli takes the text in redis://TEXT@HOST for a password, and the driver for a user.
+	_, hasPassword := parsed.User.Password()
+	isAmbiguous := slices.Contains(redisSchemes, parsed.Scheme) && parsed.User != nil && !hasPassword
+	return isAmbiguous || strings.Contains(parsed.EscapedPath()+parsed.Fragment, "@")
+}
+
+// GetURLUsername returns the user that an administrator's URL names, or "" if there is none.
 func GetURLUsername(connection string) string {
 	parsed, err := parseURL(connection, allSchemes)
 	if err != nil {
 		return ""
 	}
+	if usernames := parsed.Query()["user"]; len(usernames) > 0 && slices.Contains(postgreSQLSchemes, parsed.Scheme) {
+		return usernames[len(usernames)-1]
+	}
 	if parsed.User.Username() == "" && slices.Contains(redisSchemes, parsed.Scheme) {
-		return "default"
+		return redisDefaultUser
 	}
 	return parsed.User.Username()
+}
+
+// GetURLPassword returns the password before the host of an administrator's URL, or "" if there is none.
+func GetURLPassword(connection string) string {
+	parsed, err := parseURL(connection, allSchemes)
+	if err != nil {
+		return ""
+	}
+	password, _ := parsed.User.Password()
+	return password
 }
 
 // ReplaceURLCredential returns an administrator's URL with another username and password.

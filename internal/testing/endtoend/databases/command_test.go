@@ -44,7 +44,13 @@ func TestCommandEngine(t *testing.T) {
 	runSubtests(t, map[string]func(*testing.T){
 		"FencingToken": f.testFencingToken, "Outage": f.testOutage, "Schedule": f.testSchedule,
 		"FailedLogin": f.testFailedLogin, "WrongConfiguration": f.testWrongStoreConfiguration, "OrdinaryWorkload": f.testOrdinaryWorkload,
-		"NewStatePrefix": f.testNewStatePrefix,
+		"NewStatePrefix": f.testNewStatePrefix, "OtherFieldsAreKept": f.testOtherFieldsAreKept,
+		"UnknownValueIsRefused": f.testUnknownValueIsRefused, "PublishedValueNeverExpires": f.testPublishedValueNeverExpires,
+		"RevocationIsSavedDuringLock": f.testRevocationIsSavedDuringLock,
+		"FailedTestIsReported":        func(t *testing.T) { f.testProgramLosesPassword(t, "exit 1", "failing", 1) },
+		"RefusedPasswordIsReplaced": func(t *testing.T) {
+			f.testProgramLosesPassword(t, `echo '{"is_refused": true}'; exit 1`, "current", 2)
+		},
 	})
 }
 

@@ -31,6 +31,11 @@ import (
 
 var serverNames = flag.String("servers", "", "database servers to start, separated by commas: postgresql, mariadb, mysql, redis")
 
+var currentPostgreSQLDirectory = flag.String("current-postgresql", "", "installation of PostgreSQL 16 or later")
+
+// currentPostgreSQLName makes startServer use currentPostgreSQLDirectory in place of PATH.
+const currentPostgreSQLName = "current-postgresql"
+
 // unprivilegedID is the user and group of PostgreSQL if the test runs as root, which PostgreSQL refuses.
 const unprivilegedID = 65534
 
@@ -62,6 +67,7 @@ func startServer(t testing.TB, name string, logsStatements bool) *server {
 	host, port, _ := net.SplitHostPort(s.address)
 	initialize := map[string]func(testing.TB, string, string, bool) []string{
 		"postgresql": s.initializePostgreSQL, "mariadb": s.initializeMySQL, "mysql": s.initializeMySQL, "redis": s.initializeRedis,
+		currentPostgreSQLName: s.initializePostgreSQL,
 	}[name]
 	require.NotNil(t, initialize, "unknown server %q", name)
 	s.process = startProcess(t, initialize(t, host, port, logsStatements)...)
@@ -71,16 +77,29 @@ func startServer(t testing.TB, name string, logsStatements bool) *server {
 	return s
 }
 
+// buildUnprivilegedPrefix returns the start of a command that must not run as root.
+func buildUnprivilegedPrefix() []string {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	return strings.Fields(fmt.Sprintf("setpriv --reuid=%d --regid=%[1]d --clear-groups --pdeathsig=keep", unprivilegedID))
+}
+
 func (s *server) initializePostgreSQL(t testing.TB, host, port string, logsStatements bool) []string {
-	var prefix []string
+	s.engine = config.EnginePostgreSQL
+	prefix, programDirectory := buildUnprivilegedPrefix(), ""
 	if os.Geteuid() == 0 {
 		require.NoError(t, os.Chown(s.directory, unprivilegedID, unprivilegedID))
-		prefix = strings.Fields(fmt.Sprintf("setpriv --reuid=%d --regid=%[1]d --clear-groups --pdeathsig=keep", unprivilegedID))
 	}
+	if s.name == currentPostgreSQLName {
+		programDirectory = filepath.Join(*currentPostgreSQLDirectory, "bin")
+	}
+	initdb, postgres := filepath.Join(programDirectory, "initdb"), filepath.Join(programDirectory, "postgres")
 	dataDirectory := filepath.Join(s.directory, "data")
-	runProgram(t, slices.Concat(prefix, []string{"initdb", "--no-sync", "--auth=scram-sha-256", "--encoding=UTF8", "--no-locale",
+	runProgram(t, slices.Concat(prefix, []string{initdb, "--no-sync", "--auth=scram-sha-256",
+		"--encoding=UTF8", "--no-locale",
 		"--username", superuser.Username, "--pwfile", s.writeFile(t, "password", superuser.Password), dataDirectory})...)
-	command := append(prefix, "postgres", "-D", dataDirectory, "-h", host, "-p", port, "-k", "", "-N", "200")
+	command := append(prefix, postgres, "-D", dataDirectory, "-h", host, "-p", port, "-k", "", "-N", "200")
 	if logsStatements {
 		command = append(command, "-c", "log_statement=all")
 	}

@@ -1,7 +1,9 @@
 package databases
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"strings"
 	"sync"
 	"testing"
@@ -46,7 +48,11 @@ func (f engineFixture) testEngine(t *testing.T) {
 	tests := map[string]func(*testing.T){
 		"NamesStayData": f.testNamesStayData, "RevokePrevious": f.testRevokePrevious, "WrongConfiguration": f.testWrongConfiguration,
 		"TwoAdministrators": f.testTwoAdministrators, "RefusedPasswordIsReplaced": f.testRefusedPasswordIsReplaced,
-		"AdministratorRotatesFirst": f.testAdministratorRotatesFirst,
+		"AdministratorRotatesFirst": f.testAdministratorRotatesFirst, "RollbackEndsNoPassword": f.testRollbackEndsNoPassword,
+		"RestoredRecordRevivesNoPassword": f.testRestoredRecordRevivesNoPassword,
+		"DeletedURLKeepsPendingPassword":  f.testDeletedURLKeepsPendingPassword,
+		"AdministratorIsNotPublished":     f.testAdministratorIsNotPublished,
+		"WrongDatabaseKeepsURL":           f.testWrongDatabaseKeepsURL,
 	}
 	for step := credrotation.StepLock; step <= credrotation.StepPublish; step++ {
 		tests["StopAfter/"+step.String()] = func(t *testing.T) { f.testStopAfterStep(t, step) }
@@ -66,6 +72,9 @@ func (f *fixture) runUntilStep(t *testing.T, rotation config.Rotation, lastStep 
 	credential := f.openCredential(t, rotation)
 	endtoend.WaitUntil(t, func() (err error) {
 		attempt, err = credential.StartAttempt(t.Context())
+		if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError { // Its test login also has only 2 s.
+			return err
+		}
 		require.NoError(t, err)
 		for attempt.Step <= lastStep {
 			attempt.RunStep(endtoend.NewContext(t))
@@ -107,7 +116,8 @@ func (f engineFixture) testStopAfterStep(t *testing.T, step credrotation.Step) {
 	for requireValidPasswords(); len(published) < 4; requireValidPasswords() {
 		published = append(published, f.rotateOnce(t, rotation))
 	}
-	require.Equal(t, stopped.LockedRecord.PendingPassword, published[1].Password)
+	// A successor must not set that password again, because a restored record may hold a revoked one.
+	require.Equal(t, step == credrotation.StepPublish, stopped.LockedRecord.PendingPassword == published[1].Password)
 	require.Equal(t, step == credrotation.StepPublish, finishAttempt(t, stopped) == nil)
 	requireValidPasswords()
 }

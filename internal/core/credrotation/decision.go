@@ -1,0 +1,161 @@
+package credrotation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Refusal is a reason to change no password until an operator has corrected the configuration or a key.
+type Refusal struct {
+	// Field is the field of the [[rotation]] table that Cause concerns.
+	Field string
+	Cause error
+}
+
+func (r *Refusal) Error() string { return r.Cause.Error() }
+
+// CheckAttempt returns the Refusal of NewAttempt that follows from the store alone, or nil.
+func (o Observation) CheckAttempt(policy Policy) error {
+	isUnknownValue := len(o.PublishedValue) > 0 && o.PublishedUsername == ""
+	switch {
+	case o.ConnectionErr != nil:
+		return &Refusal{"connection_key", o.ConnectionErr}
+	case !policy.IsAdministrator && slices.Contains(policy.Usernames, o.AdministratorUsername):
+		return &Refusal{"usernames", fmt.Errorf(
+			"%q is the administrator, whose rotation must have connection_key as its key", o.AdministratorUsername)}
+	case isUnknownValue && !slices.Contains(policy.Usernames, o.Record.PublishedUsername):
+		return &Refusal{"key", errors.New(`its value does not say which user is in use; ` +
+			`save a JSON object with "username" and "password", or delete the key if neither user is`)}
+	case o.HasPasswordCopy:
+		return &Refusal{"key", errors.New(`its value repeats "password" in a connection string, ` +
+			`which a rotation would invalidate; remove that field`)}
+	}
+	return nil
+}
+
+// ListLoginTests returns the credentials that the caller of NewAttempt must try in order, until the database
+// accepts one. That one is AcceptedCredential.
+func (o Observation) ListLoginTests(policy Policy) []Value {
+	if o.changesOwnPassword(policy) {
+		// Attempts that cannot log in would prune the record's history, which may have the only valid password.
+		if o.canResume(policy) {
+			return nil
+		}
+		return o.ListAdministratorCredentials()
+	}
+	isFirstRotation := o.Record.PublishedUsername == "" && !o.WasRotated
+	if o.isIntact() || isFirstRotation || o.Record.IsRevoking {
+		return nil
+	}
+	credentials := []Value{o.GetPublishedCredential(), {o.Record.PublishedUsername, o.Record.PublishedPassword}}
+	// A rotator writes the key and the record together, so the one that has changed last is the less reliable.
+	isKeyUnreliable := !o.PublishedTime.Before(o.RecordTime) || o.PublishedUsername == o.Record.PendingUsername
+	if isKeyUnreliable && !o.Record.isRequested() {
+		slices.Reverse(credentials)
+	}
+	return slices.DeleteFunc(slices.Compact(credentials), func(credential Value) bool {
+		return credential.Password == "" || !slices.Contains(policy.Usernames, credential.Username)
+	})
+}
+
+// ListAdministratorCredentials returns the credential of an administrator's URL, and then each other password
+// that its user may have.
+func (o Observation) ListAdministratorCredentials() []Value {
+	record, credentials := o.Record, []Value{o.GetPublishedCredential()}
+	pending := Value{record.PendingUsername, record.PendingPassword}
+	published := Value{record.PublishedUsername, record.PublishedPassword}
+	for _, credential := range slices.Concat([]Value{pending}, record.RetainedCredentials, []Value{published}) {
+		isCandidate := credential.Username == o.PublishedUsername && credential.Password != ""
+		if isCandidate && !slices.Contains(credentials, credential) {
+			credentials = append(credentials, credential)
+		}
+	}
+	return credentials
+}
+
+// NewAttempt decides whether a password may change, and which. Nothing else starts a change. Its error is a Refusal.
+//
+// If the key and the record disagree, consumers may hold either user's password. So the attempt only publishes one
+// that works again, unless there is none or an operator has requested a rotation.
+//
+// A change sets freshPassword, because the pending password of a restored record may have been published and revoked.
+func NewAttempt(policy Policy, o Observation, freshPassword string) (Attempt, error) {
+	if err := o.CheckAttempt(policy); err != nil {
+		return Attempt{}, err
+	}
+	changesOwnPassword, hasAcceptedCredential := o.changesOwnPassword(policy), o.AcceptedCredential != Value{}
+	if changesOwnPassword && !hasAcceptedCredential && !o.canResume(policy) {
+		return Attempt{}, &Refusal{"connection_key", fmt.Errorf(
+			"login refused for every known password of %q; save a working URL", o.PublishedUsername)}
+	}
+	record := o.CopyRecord()
+	if hasAcceptedCredential && !changesOwnPassword && !record.isRequested() {
+		return o.newRepublication(policy), nil
+	}
+	record.IsLocked, record.LockTime = true, time.Time{}
+	if !o.canResume(policy) {
+		username := o.selectNextUsername(policy)
+		isSuperseded := username == record.PendingUsername && !changesOwnPassword
+		if !isSuperseded {
+			record.retainCredential(policy, Value{record.PendingUsername, record.PendingPassword})
+		}
+		if changesOwnPassword && username != record.PublishedUsername {
+			record.retainCredential(policy, Value{record.PublishedUsername, record.PublishedPassword})
+		}
+		record.PendingUsername, record.PendingPassword = username, freshPassword
+		record.PendingKeyVersion = o.PublishedVersion
+	}
+	return Attempt{LockedRecord: record, ChangesOwnPassword: changesOwnPassword}, nil
+}
+
+// newRepublication returns an attempt that only publishes AcceptedCredential.
+func (o Observation) newRepublication(policy Policy) Attempt {
+	record, accepted := o.CopyRecord(), o.AcceptedCredential
+	namesOtherUser := o.PublishedUsername != accepted.Username && slices.Contains(policy.Usernames, o.PublishedUsername)
+	if namesOtherUser || accepted != (Value{record.PublishedUsername, record.PublishedPassword}) {
+		record.RotationTime = time.Time{} // A consumer may just have read the other user's password.
+	}
+	record.retainCredential(policy, Value{record.PendingUsername, record.PendingPassword})
+	record.PendingUsername, record.PendingPassword = accepted.Username, accepted.Password
+	return Attempt{Step: StepPublish, LockedRecord: record, IsRepublication: true}
+}
+
+// retainCredential keeps an administrator's password, which may be the only one of its user that logs in.
+func (r *Record) retainCredential(policy Policy, credential Value) {
+	if policy.IsAdministrator && credential.Password != "" && !slices.Contains(r.RetainedCredentials, credential) {
+		r.RetainedCredentials = slices.Concat([]Value{credential}, r.RetainedCredentials)
+	}
+}
+
+// changesOwnPassword reports whether the next change invalidates the URL with which the rotator logs in.
+func (o Observation) changesOwnPassword(policy Policy) bool {
+	return policy.IsAdministrator && o.selectNextUsername(policy) == o.PublishedUsername
+}
+
+// canResume reports whether the next attempt sets the pending password again. An administrator that changes its own
+// password does so, or else each failed attempt would add one to try. An unchanged key shows that the password was
+// never published. After a restore of the whole cluster it may have been, but then the URL no longer logs in.
+func (o Observation) canResume(policy Policy) bool {
+	isPending := o.Record.PendingPassword != "" && o.Record.PendingUsername == o.PublishedUsername
+	return isPending && o.Record.PendingKeyVersion == o.PublishedVersion && o.changesOwnPassword(policy)
+}
+
+// selectNextUsername returns the user after the one that consumers are most likely to use.
+func (o Observation) selectNextUsername(policy Policy) string {
+	if len(policy.Usernames) == 0 {
+		return o.PublishedUsername
+	}
+	// A revocation tests no login, so it follows the record and reaches both users, whatever happens to the key.
+	usernames := []string{o.AcceptedCredential.Username, o.Record.PublishedUsername, o.PublishedUsername}
+	if policy.IsAdministrator && !o.Record.IsRevoking {
+		usernames[0] = o.PublishedUsername // The URL must keep working.
+	}
+	for _, username := range usernames {
+		if index := slices.Index(policy.Usernames, username); index >= 0 {
+			return policy.Usernames[(index+1)%len(policy.Usernames)]
+		}
+	}
+	return policy.Usernames[0]
+}

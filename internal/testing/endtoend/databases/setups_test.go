@@ -1,0 +1,215 @@
+package databases
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/devcluster/porttest"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/core/credrotation"
+	"github.com/rivenmoor/heptad/internal/server/rotator"
+	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+)
+
+// TestServerSetups covers settings that apply to a whole server, so each subtest starts its own.
+func TestServerSetups(t *testing.T) {
+	names, tests := listServerNames(t), map[string]func(*testing.T){}
+	f := startFixture(t)
+	for name, test := range map[string]func(*testing.T){
+		"postgresql/PgBouncer": f.testPgBouncer, "postgresql/AdminOption": f.testAdminOption,
+		"postgresql/LaggingStandby": f.testLaggingStandby, "postgresql/DisabledUser": f.testDisabledUser,
+		"mariadb/Lockout": f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
+		"redis/Include": f.testRedisInclude, "redis/ReadOnly": f.testReadOnlyRedis, "redis/FullQuota": f.testFullQuota,
+		"redis/Queue": f.testQueuedAttemptTakesNoLock,
+	} {
+		if serverName, _, _ := strings.Cut(name, "/"); slices.Contains(names, serverName) {
+			tests[name] = test
+		}
+	}
+	runSubtests(t, tests)
+}
+
+// attachServer saves the URL of s under keys with name, which no other server may have.
+func (f *fixture) attachServer(t *testing.T, s *server, name string) engineFixture {
+	s.name = name
+	f.saveConnection(t, s, s.address)
+	return engineFixture{f, s}
+}
+
+func (s *server) runStatements(t *testing.T, statements ...string) {
+	t.Helper()
+	require.NoError(t, s.logIn(t.Context(), superuser, statements...))
+}
+
+func (s *server) restartProcess(t *testing.T, command ...string) {
+	t.Helper()
+	s.crashProcess(t)
+	s.process.Command = command
+	require.NoError(t, s.process.Start())
+	endtoend.WaitUntil(t, func() error { return s.logIn(t.Context(), superuser) })
+}
+
+func (f *fixture) testPgBouncer(t *testing.T) {
+	s := startServer(t, "postgresql", false)
+	pooler := &server{engine: s.engine, address: porttest.ReserveAddress(t)}
+	_, serverPort, _ := net.SplitHostPort(s.address)
+	host, port, _ := net.SplitHostPort(pooler.address)
+	usersPath := s.writeFile(t, "users.txt", fmt.Sprintf("%q %q\n", superuser.Username, superuser.Password))
+	configPath := s.writeFile(t, "pgbouncer.ini", fmt.Sprintf(`[databases]
+* = host=%s port=%s
+[pgbouncer]
+listen_addr = %[1]s
+listen_port = %[3]s
+unix_socket_dir =
+auth_type = scram-sha-256
+auth_file = %s
+auth_user = %s
+`, host, serverPort, port, usersPath, superuser.Username))
+	startProcess(t, append(buildUnprivilegedPrefix(), "pgbouncer", configPath)...)
+	endtoend.WaitUntil(t, func() error { return pooler.logIn(t.Context(), superuser) })
+	f.attachServer(t, pooler, "pgbouncer").testStopAdministratorAfterStep(t, credrotation.StepApply)
+}
+
+// testDisabledUser causes SQLSTATE 28000, as pg_hba.conf does for the plaintext retry of a broken TLS connection.
+func (f *fixture) testDisabledUser(t *testing.T) {
+	s := f.attachServer(t, startServer(t, "postgresql", false), "disabled").server
+	rotation := s.createRotation(t, "app")
+	previous, current := f.rotateOnce(t, rotation), f.rotateOnce(t, rotation)
+	s.runStatements(t, "ALTER ROLE "+current.Username+" NOLOGIN")
+	startProcess(t, "heptad", "rotator", "--config", f.writeConfig(t, "", rotation))
+	f.waitForStatus(t, rotation, "failing", 2)
+	require.NoError(t, s.logIn(t.Context(), previous))
+}
+
+func (f *fixture) testAdminOption(t *testing.T) {
+	if *currentPostgreSQLDirectory == "" {
+		t.Skip("needs -current-postgresql; see `make test-databases`")
+	}
+	e := f.attachServer(t, startServer(t, currentPostgreSQLName, false), "admin-option")
+	rotation := e.createAdministratorRotation(t, "pair_a")
+	e.server.createAdministrator(t, credrotation.Value{Username: "pair_b", Password: "unused"})
+	e.server.runStatements(t, "GRANT pair_b TO pair_a WITH ADMIN OPTION")
+	require.NoError(t, e.server.logIn(t.Context(), f.rotateOnce(t, rotation)))
+	rotation.Usernames = []string{"pair_a", "pair_b"}
+	f.requireRefusal(t, rotation, `rotation[0].usernames: "pair_b" lacks ADMIN OPTION on "pair_a"`)
+	f.requireConfigError(t, rotation, `rotation[0].usernames: "pair_b" lacks ADMIN OPTION on "pair_a"`)
+	e.server.runStatements(t, "ALTER ROLE pair_a SUPERUSER", "ALTER ROLE pair_b SUPERUSER")
+	for _, expectedUsername := range []string{"pair_b", "pair_a"} {
+		require.Equal(t, expectedUsername, f.rotateOnce(t, rotation).Username)
+	}
+}
+
+func (f *fixture) testLaggingStandby(t *testing.T) {
+	s := f.attachServer(t, startServer(t, "postgresql", false), "standby").server
+	rotation := s.createRotation(t, "app")
+	previous := f.rotateOnce(t, rotation)
+	standby := &server{engine: s.engine, address: porttest.ReserveAddress(t)}
+	host, port, _ := net.SplitHostPort(standby.address)
+	dataDirectory := filepath.Join(s.directory, "standby")
+	runProgram(t, append(buildUnprivilegedPrefix(), "pg_basebackup", "--dbname", s.buildURL(s.address, superuser),
+		"--pgdata", dataDirectory, "--write-recovery-conf", "--checkpoint=fast", "--no-sync")...)
+	standby.process = startProcess(t, append(buildUnprivilegedPrefix(), "postgres", "-D", dataDirectory,
+		"-h", host, "-p", port, "-k", "", "-N", "200", "-F", "-c", "recovery_min_apply_delay=1h")...)
+	t.Cleanup(func() { standby.crashProcess(t) })
+	endtoend.WaitUntil(t, func() error { return standby.logIn(t.Context(), previous) })
+	published := f.rotateOnce(t, rotation)
+	err := standby.logIn(t.Context(), published)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func (f *fixture) testLockout(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "mariadb", false), "lockout")
+	e.server.runStatements(t, "SET GLOBAL max_password_errors = 5")
+	rotation, dependent := e.createAdministratorRotation(t, "limited"), e.server.createRotation(t, "app")
+	dependent.ConnectionKey = rotation.Key
+	f.runUntilStep(t, rotation, credrotation.StepApply)
+	credentials := []*rotator.Credential{f.openCredential(t, dependent)}
+	for range 6 {
+		rotator.RotateNow(t.Context(), credentials, false, func(result rotator.Result) { require.Error(t, result.Err) })
+	}
+	require.NoError(t, e.server.logIn(t.Context(), f.rotateOnce(t, rotation)))
+	rotator.RotateNow(t.Context(), credentials, false, func(result rotator.Result) { require.NoError(t, result.Err) })
+}
+
+func (f *fixture) testMySQLPasswordPolicies(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "mysql", false), "policies")
+	s := e.server
+	t.Run("SecondaryPassword", func(t *testing.T) {
+		rotation, leaked := s.createRotation(t, "dual"), credrotation.Value{Username: "dual_a", Password: "unused"}
+		s.runStatements(t, "ALTER USER dual_a@'127.%' IDENTIFIED BY 'second' RETAIN CURRENT PASSWORD")
+		require.NoError(t, s.logIn(t.Context(), leaked))
+		f.requireRotation(t, f.writeConfig(t, "", rotation), "--all", "--revoke-previous")
+		require.Error(t, s.logIn(t.Context(), leaked))
+	})
+	t.Run("History", func(t *testing.T) {
+		s.runStatements(t, "SET GLOBAL password_history = 5")
+		for _, rotation := range []config.Rotation{s.createRotation(t, "app"), e.createAdministratorRotation(t, "single")} {
+			f.runUntilStep(t, rotation, credrotation.StepApply)
+			require.NoError(t, s.logIn(t.Context(), f.rotateOnce(t, rotation)))
+		}
+	})
+	t.Run("Plaintext", func(t *testing.T) {
+		rotation := s.createRotation(t, "plaintext")
+		s.restartProcess(t, append(s.process.Command, "--tls-version=")...)
+		f.requireRefusal(t, rotation, "rotation[0].connection_key: the MySQL server offers no TLS")
+		endtoend.PutValue(t, f.session, rotation.ConnectionKey, []byte(s.buildURL(s.address, administrator)+"?tls=false"))
+		require.NoError(t, s.logIn(t.Context(), f.rotateOnce(t, rotation)))
+	})
+}
+
+func (f *fixture) testRedisInclude(t *testing.T) {
+	s := f.attachServer(t, startServer(t, "redis", false), "include").server
+	rotation, usersPath := s.createRotation(t, "app"), filepath.Join(s.directory, "users.acl")
+	s.runStatements(t, "ACL\tSAVE")
+	host, port, _ := net.SplitHostPort(s.address)
+	settings := fmt.Sprintf("bind %s\nport %s\ndir %s\n", host, port, s.directory)
+	s.restartProcess(t, "redis-server", s.writeFile(t, "redis.conf", settings+"include "+usersPath+"\n"))
+	f.requireRefusal(t, rotation, "rotation[0].rewrite_config: the Redis server has no aclfile")
+	s.restartProcess(t, s.process.Command...)
+
+	s.restartProcess(t, "redis-server", s.writeFile(t, "redis.conf", settings+readFile(t, usersPath)))
+	configPath := f.writeConfig(t, "", rotation)
+	require.NoError(t, os.WriteFile(configPath, []byte(readFile(t, configPath)+"rewrite_config = true\n"), 0o600))
+	f.requireRotation(t, configPath, "--all")
+	s.restartProcess(t, s.process.Command...)
+	require.NoError(t, s.logIn(t.Context(), f.readPublished(t, rotation.Key)))
+}
+
+// testReadOnlyRedis uses a replica at maxmemory, whose primary is a reserved port without a server.
+func (f *fixture) testReadOnlyRedis(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "redis", false), "read-only")
+	host, port, _ := net.SplitHostPort(porttest.ReserveAddress(t))
+	e.server.runStatements(t, "CONFIG\tSET\tmaxmemory\t1")
+	e.testRevokePrevious(t)
+	e.server.runStatements(t, "REPLICAOF\t"+host+"\t"+port)
+	e.testStopAfterStep(t, credrotation.StepConfirm)
+	require.NotContains(t, readFile(t, filepath.Join(e.server.directory, "users.acl")), "user heptad-rotator:")
+}
+
+// testQueuedAttemptTakesNoLock requires that an attempt, and so its timeout, starts only once a connection is free.
+func (f *fixture) testQueuedAttemptTakesNoLock(t *testing.T) {
+	s := f.attachServer(t, startServer(t, "redis", false), "queue").server
+	f.saveConnection(t, s, startProxy(t, s.address).address)
+	settings := config.Rotator{ClientConfig: f.Companies[0].ClientConfigPath, MaxConnections: 1}
+	settings.Rotations = []config.Rotation{s.createRotation(t, "first"), s.createRotation(t, "second")}
+	configPath := filepath.Join(t.TempDir(), "rotator.toml")
+	require.NoError(t, config.Save(configPath, settings))
+	f.requireRotation(t, configPath, "--all")
+	var locks, publications []client.VersionInfo
+	for _, rotation := range settings.Rotations {
+		metadata, err := f.session.GetMetadata(endtoend.NewContext(t), getStateKey(rotation))
+		require.NoError(t, err)
+		locks = append(locks, metadata.Versions[0])
+		publications = append(publications, metadata.Versions[len(metadata.Versions)-1])
+	}
+	require.Less(t, min(publications[0].Sequence, publications[1].Sequence), max(locks[0].Sequence, locks[1].Sequence))
+}
