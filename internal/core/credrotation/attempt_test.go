@@ -117,7 +117,9 @@ func TestPlan(t *testing.T) {
 			func(o *Observation) { o.PublishedValue, o.PublishedUsername = []byte("earlier"), "b" }, time.Time{}, "b", 7,
 		},
 		"adopted": {func(o *Observation) { o.Record = Record{} }, time.Time{}, "b", 2},
-		"failed":  {func(o *Observation) { o.Record.PendingUsername, o.Record.PendingPassword = "b", "p" }, time.Time{}, "b", 8},
+		"failed": {
+			func(o *Observation) { o.Record.PendingUsername, o.Record.PendingPassword = "b", "p" }, time.Time{}, "b", 8,
+		},
 		"locked": {
 			func(o *Observation) { o.Record = requireAttempt(t, *o, "p").LockedRecord }, start.Add(time.Minute), "b", 8,
 		},

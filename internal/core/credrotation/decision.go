@@ -43,7 +43,7 @@ func (o Observation) ListLoginTests(policy Policy) []Value {
 		if o.canResume(policy) {
 			return nil
 		}
-		return o.ListAdministratorCredentials()
+		return o.ListAdministratorCredentials(policy)
 	}
 	isFirstRotation := o.Record.PublishedUsername == "" && !o.WasRotated
 	if o.isIntact() || isFirstRotation || o.Record.IsRevoking {
@@ -61,14 +61,15 @@ func (o Observation) ListLoginTests(policy Policy) []Value {
 }
 
 // ListAdministratorCredentials returns the credential of an administrator's URL, and then each other password
-// that its user may have.
-func (o Observation) ListAdministratorCredentials() []Value {
+// that its user may have. After a rollback of the URL, the other administrator's may be the only valid one.
+func (o Observation) ListAdministratorCredentials(policy Policy) []Value {
 	record, credentials := o.Record, []Value{o.GetPublishedCredential()}
 	pending := Value{record.PendingUsername, record.PendingPassword}
 	published := Value{record.PublishedUsername, record.PublishedPassword}
 	for _, credential := range slices.Concat([]Value{pending}, record.RetainedCredentials, []Value{published}) {
-		isCandidate := credential.Username == o.PublishedUsername && credential.Password != ""
-		if isCandidate && !slices.Contains(credentials, credential) {
+		isLastPublication := credential == published && slices.Contains(policy.Usernames, credential.Username)
+		isCandidate := credential.Username == o.PublishedUsername || isLastPublication
+		if isCandidate && credential.Password != "" && !slices.Contains(credentials, credential) {
 			credentials = append(credentials, credential)
 		}
 	}
@@ -150,7 +151,7 @@ func (o Observation) selectNextUsername(policy Policy) string {
 	// A revocation tests no login, so it follows the record and reaches both users, whatever happens to the key.
 	usernames := []string{o.AcceptedCredential.Username, o.Record.PublishedUsername, o.PublishedUsername}
 	if policy.IsAdministrator && !o.Record.IsRevoking {
-		usernames[0] = o.PublishedUsername // The URL must keep working.
+		usernames = slices.Insert(usernames, 1, o.PublishedUsername) // The URL must keep working.
 	}
 	for _, username := range usernames {
 		if index := slices.Index(policy.Usernames, username); index >= 0 {

@@ -90,7 +90,7 @@ func (m *operatorModel) runAttempt(lastStep Step) {
 			m.putRecord(attempt.LockedRecord)
 		case StepFence:
 			if m.policy.IsAdministrator {
-				require.NotZero(m.t, findValidCredential(m.passwords, observation.ListAdministratorCredentials()))
+				require.NotZero(m.t, findValidCredential(m.passwords, observation.ListAdministratorCredentials(m.policy)))
 			}
 		case StepApply:
 			m.setPassword(pending)

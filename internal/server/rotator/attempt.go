@@ -121,7 +121,7 @@ func (a *Attempt) releaseLock(
 func (a *Attempt) openFence(ctx context.Context) (err error) {
 	credentials := []credrotation.Value{a.snapshot.GetPublishedCredential()}
 	if a.credential.IsAdministrator() { // An interrupted attempt may have replaced the password of the URL.
-		credentials = a.snapshot.ListAdministratorCredentials()
+		credentials = a.snapshot.ListAdministratorCredentials(a.credential.policy)
 	}
 	for _, credential := range credentials {
 		if a.engine, err = a.credential.getLoginEngine(a.snapshot, credential); err != nil {

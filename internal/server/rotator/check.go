@@ -132,12 +132,24 @@ func checkDatabase(ctx context.Context, _ int, d *database) error {
 	switch {
 	case err == nil || errors.Is(err, config.ErrInvalid):
 		return err
-	case errors.Is(err, engine.ErrLoginRefused) && d.administrator == nil: // Otherwise its record may have the password.
+	case errors.Is(err, engine.ErrLoginRefused) && !d.mayHaveOtherPassword(ctx, connection):
 		return first.newFieldError("connection_key", err)
 	default:
 		first.rotator.logger.Warn("cannot check the database's users", "connection_key", first.ConnectionKey, "error", err)
 		return nil
 	}
+}
+
+// mayHaveOtherPassword reports whether the store may hold another administrator's password than that of connection.
+func (d *database) mayHaveOtherPassword(ctx context.Context, connection client.Secret) bool {
+	if d.administrator == nil {
+		return false
+	}
+	s, err := d.administrator.readSnapshot(ctx)
+	if err != nil || s.PublishedVersion != connection.Version {
+		return true
+	}
+	return len(s.ListAdministratorCredentials(d.administrator.policy)) > 1
 }
 
 // buildConnectionSnapshot omits the published key, whose value must not stop the rotations of other keys.

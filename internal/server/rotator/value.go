@@ -33,7 +33,9 @@ func parseObject(value []byte) (object publishedObject) {
 func (o publishedObject) hasPasswordCopy() bool {
 	members := string(o.OtherMembers)
 	patterns := []string{":" + o.Password + "@", "password=" + o.Password, "Password=" + o.Password}
-	return o.Password != "" && slices.ContainsFunc(patterns, func(text string) bool { return strings.Contains(members, text) })
+	return o.Password != "" && slices.ContainsFunc(patterns, func(text string) bool {
+		return strings.Contains(members, text)
+	})
 }
 
 // encodeValue returns template with another username and password.

@@ -70,6 +70,11 @@ func (e *postgreSQLEngine) acquireConnection(ctx context.Context) (connection *p
 		connection, err = e.pool.Acquire(ctx)
 		return classifyPostgreSQLError(err)
 	})
+	for _, serverError := range listServerErrors(err) {
+		if serverError.Code == sqlStateInvalidCatalogName {
+			return nil, &credrotation.Refusal{Field: "connection_key", Cause: err}
+		}
+	}
 	return connection, err
 }
 
@@ -101,8 +106,9 @@ WHERE member.rolname = $1 AND target.rolname = $2 AND NOT member.rolsuper
 AND pg_catalog.current_setting('server_version_num')::integer >= 160000
 AND NOT pg_catalog.pg_has_role(member.oid, target.oid, 'MEMBER WITH ADMIN OPTION')`, request.Username, nextUsername)
 	if err == nil && result.RowsAffected() > 0 {
-		return &credrotation.Refusal{Field: "usernames", Cause: fmt.Errorf("%q lacks ADMIN OPTION on %q, which two roles cannot "+
-			"have on each other; use two superusers, or one administrator without usernames", request.Username, nextUsername)}
+		return &credrotation.Refusal{Field: "usernames", Cause: fmt.Errorf(
+			"%q lacks ADMIN OPTION on %q, which two roles cannot have on each other; "+
+				"use two superusers, or one administrator without usernames", request.Username, nextUsername)}
 	}
 	return err
 }

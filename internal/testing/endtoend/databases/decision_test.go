@@ -178,6 +178,19 @@ func (f engineFixture) testDeletedURLKeepsPendingPassword(t *testing.T) {
 	require.NoError(t, f.server.logIn(t.Context(), f.rotateOnce(t, rotation)))
 }
 
+func (f engineFixture) testRolledBackAdministrators(t *testing.T) {
+	rotation := f.createAdministratorRotation(t, "undone_a")
+	f.server.createAdministrator(t, credrotation.Value{Username: "undone_b", Password: "unused"})
+	rotation.Usernames = []string{"undone_a", "undone_b"}
+	initial := f.readSecret(t, rotation.Key)
+	for range 3 {
+		f.rotateOnce(t, rotation)
+	}
+	endtoend.PutValue(t, f.session, rotation.Key, initial.Value)
+	f.requireRotation(t, f.writeConfig(t, "", rotation), "--all")
+	require.NoError(t, f.server.logIn(t.Context(), f.readPublished(t, rotation.Key)))
+}
+
 func (f engineFixture) testAdministratorIsNotPublished(t *testing.T) {
 	rotation := f.server.createRotation(t, "exposed")
 	rotation.ConnectionKey, rotation.Usernames[0] = f.createAdministratorRotation(t, "app_owner").Key, "app_owner"

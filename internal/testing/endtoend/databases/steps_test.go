@@ -52,6 +52,7 @@ func (f engineFixture) testEngine(t *testing.T) {
 		"RestoredRecordRevivesNoPassword": f.testRestoredRecordRevivesNoPassword,
 		"DeletedURLKeepsPendingPassword":  f.testDeletedURLKeepsPendingPassword,
 		"AdministratorIsNotPublished":     f.testAdministratorIsNotPublished,
+		"RolledBackAdministrators":        f.testRolledBackAdministrators,
 		"WrongDatabaseKeepsURL":           f.testWrongDatabaseKeepsURL,
 	}
 	for step := credrotation.StepLock; step <= credrotation.StepPublish; step++ {
@@ -208,6 +209,13 @@ func (f engineFixture) testWrongConfiguration(t *testing.T) {
 	wrongUser := credrotation.Value{Username: administrator.Username, Password: "wrong-secret"}
 	endtoend.PutValue(t, f.session, rotation.ConnectionKey, []byte(f.server.buildURL(f.server.address, wrongUser)))
 	f.requireConfigError(t, rotation, "rotation[0].connection_key: login refused")
+	rotation.Key = rotation.ConnectionKey
+	f.requireConfigError(t, rotation, "rotation[0].connection_key: login refused")
+	if f.server.engine == config.EnginePostgreSQL {
+		connection := strings.Replace(f.server.buildURL(f.server.address, administrator), "/postgres?", "/missing?", 1)
+		endtoend.PutValue(t, f.session, rotation.ConnectionKey, []byte(connection))
+		f.requireConfigError(t, rotation, `database "missing" does not exist`)
+	}
 }
 
 // testRefusedPasswordIsReplaced changes the published password in the database only, as a restore would.
