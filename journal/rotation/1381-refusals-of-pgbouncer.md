@@ -8,4 +8,4 @@ A model tester found it. Behind PgBouncer, a refused published password was neve
 
 **Test.** `TestServerSetups/postgresql/PgBouncer`, `TestClassifyPostgreSQLError`.
 
-**Cost.** It depends on two message texts. CI needs PgBouncer.
+**Cost.** It depends on two message texts. The test needs PgBouncer.

@@ -8,4 +8,4 @@ A model tester found it. A password that `RETAIN CURRENT PASSWORD` had kept stil
 
 **Test.** `TestServerSetups/mysql/PasswordPolicies/SecondaryPassword`.
 
-**Cost.** One more statement. CI needs MySQL.
+**Cost.** One more statement. The test needs MySQL.

@@ -8,4 +8,4 @@ A model tester found it. On PostgreSQL 18, the second rotation of two administra
 
 **Test.** `TestServerSetups/postgresql/AdminOption`.
 
-**Cost.** That set-up is refused, and not made to work. CI needs a current PostgreSQL.
+**Cost.** That set-up is refused, and not made to work. The test needs a current PostgreSQL.

@@ -8,4 +8,4 @@ A model tester found it. Over a slow link, `rotate --all` failed for most of 400
 
 **Test.** `TestServerSetups/redis/Queue`.
 
-**Cost.** A connection is idle while its attempt waits for the store. BENCH
+**Cost.** A connection is idle while its attempt waits for the store. The effect on the rate was not measured.

@@ -33,6 +33,8 @@ var serverNames = flag.String("servers", "", "database servers to start, separat
 
 var currentPostgreSQLDirectory = flag.String("current-postgresql", "", "installation of PostgreSQL 16 or later")
 
+var pgBouncerPath = flag.String("pgbouncer", "", "the program of PgBouncer")
+
 // currentPostgreSQLName makes startServer use currentPostgreSQLDirectory in place of PATH.
 const currentPostgreSQLName = "current-postgresql"
 

@@ -59,6 +59,9 @@ func (s *server) restartProcess(t *testing.T, command ...string) {
 }
 
 func (f *fixture) testPgBouncer(t *testing.T) {
+	if *pgBouncerPath == "" {
+		t.Skip("needs -pgbouncer")
+	}
 	s := startServer(t, "postgresql", false)
 	pooler := &server{engine: s.engine, address: porttest.ReserveAddress(t)}
 	_, serverPort, _ := net.SplitHostPort(s.address)
@@ -74,7 +77,7 @@ auth_type = scram-sha-256
 auth_file = %s
 auth_user = %s
 `, host, serverPort, port, usersPath, superuser.Username))
-	startProcess(t, append(buildUnprivilegedPrefix(), "pgbouncer", configPath)...)
+	startProcess(t, append(buildUnprivilegedPrefix(), *pgBouncerPath, configPath)...)
 	endtoend.WaitUntil(t, func() error { return pooler.logIn(t.Context(), superuser) })
 	f.attachServer(t, pooler, "pgbouncer").testStopAdministratorAfterStep(t, credrotation.StepApply)
 }
@@ -92,7 +95,7 @@ func (f *fixture) testDisabledUser(t *testing.T) {
 
 func (f *fixture) testAdminOption(t *testing.T) {
 	if *currentPostgreSQLDirectory == "" {
-		t.Skip("needs -current-postgresql; see `make test-databases`")
+		t.Skip("needs -current-postgresql")
 	}
 	e := f.attachServer(t, startServer(t, currentPostgreSQLName, false), "admin-option")
 	rotation := e.createAdministratorRotation(t, "pair_a")
