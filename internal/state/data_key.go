@@ -28,6 +28,9 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 		!coversRecipients(install.Wraps, version, name.Company, e.listMeteredRecipients(chain)) {
 		return wire.Code_CODE_STALE_DATA_KEY
 	}
+	if e.awaitsConfirmation(name.Company) || (len(install.Wraps) == 0 && e.rules.Has(rules.RequiredRecipients)) {
+		return wire.Code_CODE_DENIED
+	}
 	// Replicas cannot check a wrap, so a writer that finds a bad one must be able to replace another author's key.
 	if !status.IsStale && !e.isOwnerOperator(e.signer, name) && (!e.rules.Has(rules.RepairableWraps) || e.loadDataKey(install.Namespace, status.Version).Author == e.signer.ID) {
 		return wire.Code_CODE_DENIED

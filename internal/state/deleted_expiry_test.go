@@ -30,3 +30,17 @@ func TestMetadataReportsExpiryOfDeletedVersions(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 }
+
+func TestMetadataReportsDefaultExpiryOfDeletedVersion(t *testing.T) {
+	for _, deleteDelay := range []time.Duration{time.Second, time.Hour} {
+		f := newFixture(t)
+		f.applyOperations(buildSetLifetime(testKey, time.Minute), buildPut(testKey, "x"))
+		expectedNs := f.now.Add(time.Minute).UnixNano()
+		f.advanceTime(deleteDelay)
+		f.applyOperations(buildDelete(testKey), buildSetLifetime(testKey, 0))
+		query := &wire.Query{Kind: &wire.Query_Metadata{Metadata: &wire.MetadataQuery{Key: testKey}}}
+		expiries := f.readAsOwner(query).Metadata.DeletedVersionExpiries
+		require.Len(t, expiries, 1, "delete_delay=%s", deleteDelay)
+		require.Equal(t, expectedNs, expiries[0].TimeNs)
+	}
+}

@@ -29,12 +29,16 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		return wire.Code_CODE_INVALID
 	case len(put.Ciphertext) > wire.MaxCiphertextBytes:
 		return wire.Code_CODE_LIMIT_EXCEEDED
+	case e.awaitsConfirmation(key.parsed.Company):
+		return wire.Code_CODE_DENIED
 	case !e.isDataKeyUsable(put, dataKeyVersion, &access.chain):
 		return wire.Code_CODE_STALE_DATA_KEY
 	case put.ExpectedVersion == nil && record.CasRequired:
 		return wire.Code_CODE_CAS_REQUIRED
 	case put.ExpectedVersion != nil && *put.ExpectedVersion != result.Version:
 		return wire.Code_CODE_CONFLICT
+	case e.exceedsTombstoneQuota(key):
+		return wire.Code_CODE_QUOTA_EXCEEDED
 	}
 	hasDefaultExpiry := put.HasDefaultExpiry && e.rules.Has(rules.ExplicitExpiry)
 	if hasDefaultExpiry {
@@ -121,6 +125,8 @@ func (e *executor) pruneVersions(key *mutableKey, put *wire.Put, permissions per
 	}
 	switch {
 	case versionCount <= retainedCount:
+	case put.KeepsVersions && e.rules.Has(rules.UnprunedCopies):
+		return wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS
 	case permissions&permissionWrite != 0:
 		e.removeOldestVersions(key, versionCount-retainedCount)
 	case versionCount > wire.MaxVersionCount:
@@ -194,6 +200,10 @@ func removeRepeatedNumbers(numbers []uint64) []uint64 {
 }
 
 func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) bool {
+	holdsExpiryTime := version.IsExpired || hasValue(version)
+	if holdsExpiryTime && version.Metadata.HasDefaultExpiry && e.rules.Has(rules.DeletedDefaultExpiry) {
+		version.DeletedDefaultExpiryNs = version.Metadata.DeletionTimeNs
+	}
 	if version.IsExpired {
 		e.makeExpiryPermanent(key, version)
 	}
@@ -218,7 +228,7 @@ func (e *executor) executeUndelete(selection *wire.VersionSelection, result *wir
 		}
 		e.cancelExpiry(key, version)
 		e.cancelPurge(key)
-		version.Metadata.IsDeleted, version.SuspendedExpiryNs = false, 0
+		version.Metadata.IsDeleted, version.SuspendedExpiryNs, version.DeletedDefaultExpiryNs = false, 0, 0
 		e.setExpiry(key, version, *selection.DefaultExpiryNs, true)
 		return true
 	}, result)
@@ -240,7 +250,7 @@ func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord)
 		expiresAtNs = 0
 		e.cancelPurge(key)
 	}
-	version.Metadata.IsDeleted, version.SuspendedExpiryNs = false, 0
+	version.Metadata.IsDeleted, version.SuspendedExpiryNs, version.DeletedDefaultExpiryNs = false, 0, 0
 	e.scheduleExpiry(key, version, expiresAtNs)
 	return true
 }
@@ -278,7 +288,7 @@ func (e *executor) purgeKey(key *mutableKey) {
 		ChangeSequence: key.record.ChangeSequence, PreviousChangeSequence: key.record.PreviousChangeSequence,
 	}
 	e.saveKey(key)
-	e.scheduleTimer(buildTimerKey(e.head.TimeNs+int64(tombstoneRetention), timerTombstone, []byte(key.name)), nil)
+	e.scheduleTombstoneRemoval(key.name)
 	e.addChange(key, wire.ChangeKind_CHANGE_KIND_PURGE, current)
 }
 
@@ -313,6 +323,9 @@ func (e *executor) executeUpdateMetadata(update *wire.UpdateMetadata, result *wi
 	}
 	if update.GetMaxVersions() > wire.MaxVersionCount {
 		return wire.Code_CODE_LIMIT_EXCEEDED
+	}
+	if e.exceedsTombstoneQuota(key) {
+		return wire.Code_CODE_QUOTA_EXCEEDED
 	}
 	record, previousBytes := key.record, computeMetadataBytes(key.record)
 	if code := e.updateCustomMetadata(record, update); code != wire.Code_CODE_OK {

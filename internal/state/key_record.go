@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -60,7 +62,7 @@ func getDeletedVersionExpiry(version *wire.VersionRecord, hadValue bool) int64 {
 	case version.HasExplicitExpiry && version.SuspendedExpiryNs == 0: // A delete followed its expiry.
 		return version.Metadata.DeletionTimeNs
 	default:
-		return version.SuspendedExpiryNs
+		return cmp.Or(version.SuspendedExpiryNs, version.DeletedDefaultExpiryNs)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -32,4 +33,17 @@ func TestPutPermissionDestroysNothing(t *testing.T) {
 	f.requireWrite(wire.Code_CODE_OK, writer, buildPut(testKey, "x"))
 	f.applyOperations(buildRevokeID("spiffe://org1.example/other"))
 	f.installDataKey(writer, testNamespace)
+}
+
+func TestPutThatKeepsVersionsFailsAtLimit(t *testing.T) {
+	f := newBaseFixture(t)
+	put := buildPut(testKey, "x")
+	put.GetPut().KeepsVersions = true
+	f.applyOperations(buildOperations(wire.MaxVersionCount, func(int) *wire.Operation { return put })...)
+	f.applyOperations(put)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, f.owner, buildGet(testKey, 1))
+
+	f.rules = rules.Current
+	f.requireWrite(wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS, f.owner, put)
+	f.readAsOwner(buildGet(testKey, 2))
 }

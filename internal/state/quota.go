@@ -77,12 +77,13 @@ type companyAccount struct {
 
 // usageCounts holds the fields of a UsageRecord that the rollback of a transaction restores.
 type usageCounts struct {
-	byteCount, keyCount, tokenByteCount, revocationByteCount, reservedRevocationCount int64
+	byteCount, keyCount, tokenByteCount, revocationByteCount, reservedRevocationCount, tombstoneByteCount int64
 }
 
 func getUsageCounts(record *wire.UsageRecord) usageCounts {
 	return usageCounts{
 		record.ByteCount, record.KeyCount, record.TokenByteCount, record.RevocationByteCount, record.ReservedRevocationCount,
+		record.TombstoneByteCount,
 	}
 }
 
@@ -307,7 +308,7 @@ func (m *transactionMeter) restoreUsage() {
 	for _, account := range m.executor.accounts {
 		record, initial := account.record, account.initial
 		record.ByteCount, record.KeyCount, record.TokenByteCount = initial.byteCount, initial.keyCount, initial.tokenByteCount
-		record.RevocationByteCount = initial.revocationByteCount
+		record.RevocationByteCount, record.TombstoneByteCount = initial.revocationByteCount, initial.tombstoneByteCount
 		record.ReservedRevocationCount = initial.reservedRevocationCount
 	}
 }

@@ -16,6 +16,16 @@ func (r *recordReader) canReceiveWraps(company string) bool {
 	return !record.GetIsRemoved() && !isUnconfirmed(record.GetRestoredTrust())
 }
 
+// awaitsConfirmation reports whether the scopes of owner accept no put or install, because it would get no wrap. A
+// removed company cannot confirm, and its scopes stay with their grantees.
+func (e *executor) awaitsConfirmation(owner string) bool {
+	if e.versionFloor == 0 || !e.rules.Has(rules.RequiredRecipients) { // Only a restored cluster has a floor.
+		return false
+	}
+	record := e.loadCompany(owner)
+	return !record.GetIsRemoved() && isUnconfirmed(record.GetRestoredTrust())
+}
+
 // excludeRemovedOwners is part of the upgrade. Earlier rules wrapped the data keys of a removed company's namespaces
 // to that company.
 func (e *executor) excludeRemovedOwners() {

@@ -65,6 +65,11 @@ func (e *executor) scheduleTimer(key []byte, keysToDelete [][]byte) {
 }
 
 func (e *executor) saveTimer(key []byte, timer *wire.TimerRecord, cursor *[]byte) {
+	if key[timerKindOffset] == timerTombstone && e.rules.Has(rules.TombstoneQuota) {
+		if replaced := (&wire.TimerRecord{}); e.loadRecord(key, replaced) { // Another purge had the same time.
+			e.addTombstoneUsage(string(key[timerKindOffset+1:]), replaced, -1)
+		}
+	}
 	e.saveRecord(key, timer)
 	lowerCursor(cursor, key)
 }
@@ -181,6 +186,7 @@ func (e *executor) fireTimer(timerKey []byte, timer *wire.TimerRecord) {
 	case timerSigner:
 		e.removeSigner(subject)
 	case timerTombstone:
+		e.addTombstoneUsage(string(subject), timer, -1)
 		e.removeTombstone(string(subject), getTimerTime(timerKey))
 	}
 }

@@ -308,6 +308,7 @@ type UsageRecord struct {
 	RevocationByteCount     int64 `protobuf:"varint,30,opt,name=revocation_byte_count,json=revocationByteCount,proto3" json:"revocation_byte_count,omitempty"`
 	ReservedRevocationCount int64 `protobuf:"varint,31,opt,name=reserved_revocation_count,json=reservedRevocationCount,proto3" json:"reserved_revocation_count,omitempty"` // Of certificates under the root, beyond the quota of revocations.
 	PurgeByteCount          int64 `protobuf:"varint,32,opt,name=purge_byte_count,json=purgeByteCount,proto3" json:"purge_byte_count,omitempty"`                            // Of the PurgeRecords of hash buckets.
+	TombstoneByteCount      int64 `protobuf:"varint,40,opt,name=tombstone_byte_count,json=tombstoneByteCount,proto3" json:"tombstone_byte_count,omitempty"`                // Of tombstones and their timers, from rules revision 4 on.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -433,6 +434,13 @@ func (x *UsageRecord) GetPurgeByteCount() int64 {
 	return 0
 }
 
+func (x *UsageRecord) GetTombstoneByteCount() int64 {
+	if x != nil {
+		return x.TombstoneByteCount
+	}
+	return 0
+}
+
 // WorkCredit is the part of a token bucket's debt that blocks have covered ahead of log time.
 type WorkCredit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -512,7 +520,7 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\x122\n" +
 	"\x15revocation_byte_count\x18\n" +
 	" \x01(\x03R\x13revocationByteCount\x120\n" +
-	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xf8\x04\n" +
+	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xaa\x05\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -527,7 +535,8 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x0foperator_credit\x18\x16 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eoperatorCredit\x122\n" +
 	"\x15revocation_byte_count\x18\x1e \x01(\x03R\x13revocationByteCount\x12:\n" +
 	"\x19reserved_revocation_count\x18\x1f \x01(\x03R\x17reservedRevocationCount\x12(\n" +
-	"\x10purge_byte_count\x18  \x01(\x03R\x0epurgeByteCount\"E\n" +
+	"\x10purge_byte_count\x18  \x01(\x03R\x0epurgeByteCount\x120\n" +
+	"\x14tombstone_byte_count\x18( \x01(\x03R\x12tombstoneByteCount\"E\n" +
 	"\n" +
 	"WorkCredit\x12\x1b\n" +
 	"\tcredit_ns\x18\x01 \x01(\x03R\bcreditNs\x12\x1a\n" +

@@ -117,6 +117,7 @@ func (m *UsageRecord) CloneVT() *UsageRecord {
 	r.RevocationByteCount = m.RevocationByteCount
 	r.ReservedRevocationCount = m.ReservedRevocationCount
 	r.PurgeByteCount = m.PurgeByteCount
+	r.TombstoneByteCount = m.TombstoneByteCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -298,6 +299,9 @@ func (this *UsageRecord) EqualVT(that *UsageRecord) bool {
 		return false
 	}
 	if this.PurgeByteCount != that.PurgeByteCount {
+		return false
+	}
+	if this.TombstoneByteCount != that.TombstoneByteCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -601,6 +605,13 @@ func (m *UsageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TombstoneByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneByteCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.PurgeByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeByteCount))
 		i--
@@ -874,6 +885,9 @@ func (m *UsageRecord) SizeVT() (n int) {
 	}
 	if m.PurgeByteCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeByteCount))
+	}
+	if m.TombstoneByteCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TombstoneByteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1758,6 +1772,25 @@ func (m *UsageRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgeByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneByteCount", wireType)
+			}
+			m.TombstoneByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneByteCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2740,6 +2773,25 @@ func (m *UsageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PurgeByteCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneByteCount", wireType)
+			}
+			m.TombstoneByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneByteCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

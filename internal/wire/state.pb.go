@@ -636,16 +636,17 @@ func (x *VersionGap) GetNextVersion() uint64 {
 }
 
 type VersionRecord struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Metadata          *VersionMetadata       `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	Ciphertext        []byte                 `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
-	HasBlob           bool                   `protobuf:"varint,3,opt,name=has_blob,json=hasBlob,proto3" json:"has_blob,omitempty"`                                 // The ciphertext is a record of its own.
-	SuspendedExpiryNs int64                  `protobuf:"varint,4,opt,name=suspended_expiry_ns,json=suspendedExpiryNs,proto3" json:"suspended_expiry_ns,omitempty"` // While the version is deleted: the explicit expiry time that it had.
-	HasExplicitExpiry bool                   `protobuf:"varint,5,opt,name=has_explicit_expiry,json=hasExplicitExpiry,proto3" json:"has_explicit_expiry,omitempty"` // Rules revisions 0 and 1 did not record this.
-	IsExpired         bool                   `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`                           // Deleted by its expiry alone, which a correction of log time reverses.
-	BlobBytes         uint32                 `protobuf:"varint,10,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`                          // The length of that record.
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state                  protoimpl.MessageState `protogen:"open.v1"`
+	Metadata               *VersionMetadata       `protobuf:"bytes,1,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	Ciphertext             []byte                 `protobuf:"bytes,2,opt,name=ciphertext,proto3" json:"ciphertext,omitempty"`
+	HasBlob                bool                   `protobuf:"varint,3,opt,name=has_blob,json=hasBlob,proto3" json:"has_blob,omitempty"`                                                  // The ciphertext is a record of its own.
+	SuspendedExpiryNs      int64                  `protobuf:"varint,4,opt,name=suspended_expiry_ns,json=suspendedExpiryNs,proto3" json:"suspended_expiry_ns,omitempty"`                  // While the version is deleted: the explicit expiry time that it had.
+	HasExplicitExpiry      bool                   `protobuf:"varint,5,opt,name=has_explicit_expiry,json=hasExplicitExpiry,proto3" json:"has_explicit_expiry,omitempty"`                  // Rules revisions 0 and 1 did not record this.
+	IsExpired              bool                   `protobuf:"varint,6,opt,name=is_expired,json=isExpired,proto3" json:"is_expired,omitempty"`                                            // Deleted by its expiry alone, which a correction of log time reverses.
+	DeletedDefaultExpiryNs int64                  `protobuf:"varint,7,opt,name=deleted_default_expiry_ns,json=deletedDefaultExpiryNs,proto3" json:"deleted_default_expiry_ns,omitempty"` // As suspended_expiry_ns, for a default expiry. An undelete does not resume it.
+	BlobBytes              uint32                 `protobuf:"varint,10,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`                                           // The length of that record.
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *VersionRecord) Reset() {
@@ -718,6 +719,13 @@ func (x *VersionRecord) GetIsExpired() bool {
 		return x.IsExpired
 	}
 	return false
+}
+
+func (x *VersionRecord) GetDeletedDefaultExpiryNs() int64 {
+	if x != nil {
+		return x.DeletedDefaultExpiryNs
+	}
+	return 0
 }
 
 func (x *VersionRecord) GetBlobBytes() uint32 {
@@ -1570,6 +1578,7 @@ type TimerRecord struct {
 	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// A timer that removes data is due when log time has reached its time, and running time that time less skipped_ns.
 	SkippedNs     int64 `protobuf:"varint,2,opt,name=skipped_ns,json=skippedNs,proto3" json:"skipped_ns,omitempty"`
+	IsCharged     bool  `protobuf:"varint,3,opt,name=is_charged,json=isCharged,proto3" json:"is_charged,omitempty"` // The timer of a tombstone counts in UsageRecord.tombstone_byte_count.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1625,13 @@ func (x *TimerRecord) GetSkippedNs() int64 {
 		return x.SkippedNs
 	}
 	return 0
+}
+
+func (x *TimerRecord) GetIsCharged() bool {
+	if x != nil {
+		return x.IsCharged
+	}
+	return false
 }
 
 // SigningKeyRecord exists for every signing key that was ever in the log (M5).
@@ -1879,7 +1895,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
 	"VersionGap\x12)\n" +
 	"\x10previous_version\x18\x01 \x01(\x04R\x0fpreviousVersion\x12!\n" +
-	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\xa0\x02\n" +
+	"\fnext_version\x18\x02 \x01(\x04R\vnextVersion\"\xdb\x02\n" +
 	"\rVersionRecord\x126\n" +
 	"\bmetadata\x18\x01 \x01(\v2\x1a.heptad.v1.VersionMetadataR\bmetadata\x12\x1e\n" +
 	"\n" +
@@ -1889,7 +1905,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x13suspended_expiry_ns\x18\x04 \x01(\x03R\x11suspendedExpiryNs\x12.\n" +
 	"\x13has_explicit_expiry\x18\x05 \x01(\bR\x11hasExplicitExpiry\x12\x1d\n" +
 	"\n" +
-	"is_expired\x18\x06 \x01(\bR\tisExpired\x12\x1d\n" +
+	"is_expired\x18\x06 \x01(\bR\tisExpired\x129\n" +
+	"\x19deleted_default_expiry_ns\x18\a \x01(\x03R\x16deletedDefaultExpiryNs\x12\x1d\n" +
 	"\n" +
 	"blob_bytes\x18\n" +
 	" \x01(\rR\tblobBytes\"\x8b\x01\n" +
@@ -1969,11 +1986,13 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0eResumedSession\x12/\n" +
 	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"@\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"_\n" +
 	"\vTimerRecord\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1d\n" +
 	"\n" +
-	"skipped_ns\x18\x02 \x01(\x03R\tskippedNs\"_\n" +
+	"skipped_ns\x18\x02 \x01(\x03R\tskippedNs\x12\x1d\n" +
+	"\n" +
+	"is_charged\x18\x03 \x01(\bR\tisCharged\"_\n" +
 	"\x10SigningKeyRecord\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompany\x121\n" +
 	"\x05chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\"\x80\x02\n" +

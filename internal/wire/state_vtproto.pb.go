@@ -212,6 +212,7 @@ func (m *VersionRecord) CloneVT() *VersionRecord {
 	r.SuspendedExpiryNs = m.SuspendedExpiryNs
 	r.HasExplicitExpiry = m.HasExplicitExpiry
 	r.IsExpired = m.IsExpired
+	r.DeletedDefaultExpiryNs = m.DeletedDefaultExpiryNs
 	r.BlobBytes = m.BlobBytes
 	if rhs := m.Ciphertext; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -507,6 +508,7 @@ func (m *TimerRecord) CloneVT() *TimerRecord {
 	}
 	r := new(TimerRecord)
 	r.SkippedNs = m.SkippedNs
+	r.IsCharged = m.IsCharged
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -890,6 +892,9 @@ func (this *VersionRecord) EqualVT(that *VersionRecord) bool {
 		return false
 	}
 	if this.IsExpired != that.IsExpired {
+		return false
+	}
+	if this.DeletedDefaultExpiryNs != that.DeletedDefaultExpiryNs {
 		return false
 	}
 	if this.BlobBytes != that.BlobBytes {
@@ -1339,6 +1344,9 @@ func (this *TimerRecord) EqualVT(that *TimerRecord) bool {
 		}
 	}
 	if this.SkippedNs != that.SkippedNs {
+		return false
+	}
+	if this.IsCharged != that.IsCharged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2015,6 +2023,11 @@ func (m *VersionRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BlobBytes))
 		i--
 		dAtA[i] = 0x50
+	}
+	if m.DeletedDefaultExpiryNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedDefaultExpiryNs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsExpired {
 		i--
@@ -2870,6 +2883,16 @@ func (m *TimerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsCharged {
+		i--
+		if m.IsCharged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.SkippedNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedNs))
 		i--
@@ -3339,6 +3362,9 @@ func (m *VersionRecord) SizeVT() (n int) {
 	if m.IsExpired {
 		n += 2
 	}
+	if m.DeletedDefaultExpiryNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedDefaultExpiryNs))
+	}
 	if m.BlobBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BlobBytes))
 	}
@@ -3675,6 +3701,9 @@ func (m *TimerRecord) SizeVT() (n int) {
 	}
 	if m.SkippedNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedNs))
+	}
+	if m.IsCharged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5380,6 +5409,25 @@ func (m *VersionRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExpired = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedDefaultExpiryNs", wireType)
+			}
+			m.DeletedDefaultExpiryNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedDefaultExpiryNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -7409,6 +7457,26 @@ func (m *TimerRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCharged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCharged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9537,6 +9605,25 @@ func (m *VersionRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExpired = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedDefaultExpiryNs", wireType)
+			}
+			m.DeletedDefaultExpiryNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedDefaultExpiryNs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BlobBytes", wireType)
@@ -11597,6 +11684,26 @@ func (m *TimerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCharged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCharged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -126,6 +126,18 @@ const (
 	ExtendedGrants = Feature(Revision3)
 )
 
+// Features of Revision4.
+const (
+	// TombstoneQuota: the records that purges leave count against a quota, beyond which no key is created.
+	TombstoneQuota = Feature(Revision4)
+	// RequiredRecipients: an unconfirmed company's scopes accept no put or install, and every data key has a wrap.
+	RequiredRecipients = Feature(Revision4)
+	// UnprunedCopies: a put that keeps versions fails at the limit of versions.
+	UnprunedCopies = Feature(Revision4)
+	// DeletedDefaultExpiry: a deleted version records and reports the default expiry that it had.
+	DeletedDefaultExpiry = Feature(Revision4)
+)
+
 // Has reports whether the revision includes feature.
 func (r Revision) Has(feature Feature) bool { return r >= Revision(feature) }
 

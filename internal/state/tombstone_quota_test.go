@@ -1,0 +1,59 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func (f *fixture) getTombstoneBytes() int64 {
+	byteCount, err := readLatest(f.machine, func(state *stateView) (int64, error) {
+		return state.loadUsage("org1").TombstoneByteCount, nil
+	})
+	require.NoError(f, err)
+	return byteCount
+}
+
+func TestTombstonesAreBoundedByQuota(t *testing.T) {
+	const batchSize = 100
+	formatKey := func(index int) string { return fmt.Sprintf("%s%01000d", testPrefix, index) }
+	for _, nameCount := range []int{batchSize, 1 << 30} {
+		f := newGovernanceFixture(t, 4)
+		f.setMaxBytes(1 << 20)
+		f.applyOperations(buildPut(testKey, "x"))
+		for first, code := 0, wire.Code_CODE_OK; code != wire.Code_CODE_QUOTA_EXCEEDED; first += batchSize {
+			require.Equal(t, wire.Code_CODE_OK, code)
+			require.Less(t, first, minTombstoneQuota/computeRecordBytes(formatKey(0)))
+			f.advanceTime(time.Second)
+			code = f.executeBlock(f.signTransaction(f.owner, buildOperations(2*batchSize, func(index int) *wire.Operation {
+				key := formatKey((first + index/2) % nameCount)
+				return []*wire.Operation{buildPut(key, "x"), buildPurge(key)}[index%2]
+			})...))[0].Code
+		}
+		f.applyOperations(buildPut(testKey, "y"), buildPurge(testKey))
+		f.advanceTime(time.Hour)
+		require.Zero(t, f.getTombstoneBytes())
+		f.applyOperations(buildPut(formatKey(0), "x"))
+	}
+}
+
+func TestTombstoneUsageReturnsToZero(t *testing.T) {
+	f := newBaseFixture(t)
+	cycle := []*wire.Operation{buildPut(testKey, "x"), buildPurge(testKey)}
+	f.applyOperations(buildPut(testKey+"earlier", "x"), buildPurge(testKey+"earlier"))
+	f.applyOperations(cycle...)
+	require.Zero(t, f.getTombstoneBytes())
+
+	// Log time stands still, so all purges of testKey share one timer.
+	f.rules = rules.Current
+	f.applyOperations(cycle...)
+	f.applyOperations(cycle...)
+	require.Positive(t, f.getTombstoneBytes())
+	f.advanceTime(time.Hour)
+	require.Zero(t, f.getTombstoneBytes())
+}
