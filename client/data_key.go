@@ -249,6 +249,9 @@ func (t *Trust) buildInstall(record *wire.Namespace, name issuerapi.DataKeyName,
 	commitment := envelope.ComputeCommitment(id, key)
 	install := &wire.InstallDataKey{Namespace: name.Namespace, AccessVersion: record.AccessVersion, PreviousVersion: name.Version - 1, Commitment: commitment[:]}
 	owner, _ := operation.ParseScope(name.Namespace)
+	members, isDecryptable := t.getMembers(), false
+	ownerIndex := members.FindMember(owner.Company)
+	isOwnerRemoved := ownerIndex >= 0 && members.IsRemoved(ownerIndex)
 	for _, recipient := range record.Recipients {
 		wraps, err := t.wrapDataKeys(recipient, []envelope.DataKeyID{id}, []envelope.DataKey{key})
 		isUnusable := recipient.IsUnconfirmed || errors.Is(err, errUnusableWrappingKey)
@@ -259,6 +262,11 @@ func (t *Trust) buildInstall(record *wire.Namespace, name issuerapi.DataKeyName,
 			return nil, err
 		}
 		install.Wraps = append(install.Wraps, wraps...)
+		isDecryptable = isDecryptable || recipient.Company == owner.Company || (isOwnerRemoved && !isUnusable)
+	}
+	if !isDecryptable {
+		return nil, fmt.Errorf("%w: %s would get no wrap of a new data key, because it is removed or has yet to run "+
+			"`heptad restore confirm`", ErrDenied, owner.Company)
 	}
 	return install, nil
 }

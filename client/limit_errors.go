@@ -15,7 +15,8 @@ var limitErrors = map[wire.Code]error{
 		"%w: a scope has at most %d grants and as many blocks; name a prefix of IDs instead", ErrInvalid, wire.MaxPrincipalCount),
 	wire.Code_CODE_TOO_MANY_SELECTED_VERSIONS: fmt.Errorf("%w: a transaction names at most %d versions", ErrInvalid, wire.MaxSelectedVersionCount),
 	wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS: fmt.Errorf(
-		"%w: the key has %d versions, which is the limit; only a put with the write permission prunes them", ErrInvalid, wire.MaxVersionCount),
+		"%w: the key has %d versions, which is the limit; only a put with the write permission prunes them, "+
+			"down to the key's max_versions; a grant or an undo does not", ErrInvalid, wire.MaxVersionCount),
 	wire.Code_CODE_TOO_MANY_METADATA_ENTRIES: fmt.Errorf("%w: a key has at most %d custom metadata entries", ErrInvalid, wire.MaxMetadataEntryCount),
 	wire.Code_CODE_TOO_MANY_REVOCATIONS: fmt.Errorf("%w: the company's revocations fill their quota; revoke an ID from "+
 		"`heptad workload list` or a CA, run `heptad company revoke-issued-before`, or have max_bytes raised",

@@ -55,7 +55,8 @@ type KeyMetadata struct {
 	ImportID uint64 `json:"import_id,omitzero"`
 	// Versions holds the retained versions, oldest first.
 	Versions []VersionInfo `json:"versions"`
-	// DeletedVersionExpiries maps each expired version, and each soft-deleted one with an explicit expiry, to that time.
+	// DeletedVersionExpiries maps each expired version, and each soft-deleted one with an expiry, to that time.
+	// After a delete under protocol version 1, an expiry from DeleteVersionAfter is an estimate.
 	DeletedVersionExpiries map[uint64]time.Time `json:"deleted_version_expiries,omitempty"`
 }
 
@@ -97,14 +98,18 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 		CustomMetadata: convertCustomMetadata(record.GetCustomMetadata()), ImportID: record.GetImportId(),
 		Versions: make([]VersionInfo, len(record.GetVersions())), LastOffsetVersion: record.GetLastOffsetVersion(),
 	}
+	expiries := map[uint64]time.Time{}
 	for index, version := range record.GetVersions() {
 		metadata.Versions[index] = convertVersion(version)
+		if version.IsDeleted && version.HasDefaultExpiry { // A recorded expiry replaces this estimate below.
+			expiries[version.Version] = convertLogTime(max(version.CreatedAtNs+record.DeleteVersionAfterNs, version.DeletionTimeNs))
+		}
 	}
 	for _, expiry := range record.GetDeletedVersionExpiries() {
-		if metadata.DeletedVersionExpiries == nil {
-			metadata.DeletedVersionExpiries = map[uint64]time.Time{}
-		}
-		metadata.DeletedVersionExpiries[expiry.Version] = convertLogTime(expiry.TimeNs)
+		expiries[expiry.Version] = convertLogTime(expiry.TimeNs)
+	}
+	if len(expiries) > 0 {
+		metadata.DeletedVersionExpiries = expiries
 	}
 	return metadata, nil
 }

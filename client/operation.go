@@ -112,6 +112,7 @@ func (o Operation) WithImportID(importID uint64) Operation {
 }
 
 // WithoutPruning returns a copy of a put that ignores the key's MaxVersions, which the next put applies again.
+// It fails with ErrInvalid if the key has 1,000 versions.
 func (o Operation) WithoutPruning() Operation {
 	o.keepsVersions = true
 	return o

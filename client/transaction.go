@@ -192,6 +192,9 @@ func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation)
 }
 
 func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedTransaction, operations []Operation, namespaces []string, initial initialVersions) error {
+	if err := s.checkVersionLimits(ctx, operations); err != nil {
+		return err
+	}
 	check := keyCheck{session: s, transaction: transaction, operations: operations, namespaces: namespaces, scopes: namespaces}
 	if err := check.run(ctx); err != nil {
 		return err

@@ -28,6 +28,7 @@ type Cluster struct {
 	getTime  func() time.Time
 
 	mutex    sync.Mutex
+	rules    rules.Revision
 	executed map[wire.Digest]executedRequest
 	requests []*operation.Request
 }
@@ -52,7 +53,7 @@ type Replica struct {
 
 // NewCluster returns seven replicas on the clock getTime. editMember may be nil.
 func NewCluster(getTime func() time.Time, editMember func(index int, member *wire.Member)) (*Cluster, error) {
-	c := &Cluster{getTime: getTime, executed: map[wire.Digest]executedRequest{}}
+	c := &Cluster{getTime: getTime, rules: rules.Current, executed: map[wire.Digest]executedRequest{}}
 	c.Cluster = pkitest.NewCluster(pkitest.Options{MemberCount: 7, Time: getTime(), EditMember: editMember})
 	for _, company := range c.Companies {
 		c.Replicas = append(c.Replicas, &Replica{cluster: c, Company: company, ChannelKey: company.Issue(pki.RoleReplicaChannel, "", getTime())})
@@ -60,6 +61,13 @@ func NewCluster(getTime func() time.Time, editMember func(index int, member *wir
 	var err error
 	c.Machine, err = state.Open(mvcc.NewMemoryStore(), c.Genesis)
 	return c, err
+}
+
+// SetRules selects the revision of later blocks, which is rules.Current at first.
+func (c *Cluster) SetRules(revision rules.Revision) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.rules = revision
 }
 
 // SetScript replaces the script of members. Nil removes it.
@@ -90,7 +98,7 @@ func (c *Cluster) executeBlock(timeOffset time.Duration, requests ...*operation.
 
 func (c *Cluster) executeBlockAt(logTime int64, requests []*operation.Request) error {
 	head := c.Machine.GetHead()
-	block := operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime}, requests)
+	block := operation.NewBlock(operation.BlockHeader{Rules: c.rules, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime}, requests)
 	execution, err := c.Machine.Execute(block)
 	if err != nil {
 		return err
