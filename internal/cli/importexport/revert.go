@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // maxRevertBatchLength bounds the values in memory, whose sizes are unknown before they are read.
@@ -142,6 +143,9 @@ func (b *revertBatch) planAndCommit(ctx context.Context) error {
 	err = runConcurrently(ctx, len(results), len(results), func(ctx context.Context, index int) error {
 		current := results[index]
 		change, err := b.planChange(ctx, current)
+		if err == nil {
+			change, err = b.importer.skipAtVersionLimit(ctx, current, change)
+		}
 		if len(change.operations) > 0 {
 			// The read of current precedes all that planChange has read of the key.
 			isUnchanged := client.NewChangeCondition(current.Key, current.ChangeSequence, current.ChangeIndex)
@@ -156,6 +160,22 @@ func (b *revertBatch) planAndCommit(ctx context.Context) error {
 		return err
 	}
 	return b.commitChanges(ctx, changes)
+}
+
+// skipAtVersionLimit replaces a change whose put would fail, and with it those of all other keys of its batch.
+func (i *Importer) skipAtVersionLimit(ctx context.Context, current client.GetResult, change keyChange) (keyChange, error) {
+	if change.VersionCount == 0 || current.CurrentVersion < wire.MaxVersionCount {
+		return change, nil
+	}
+	metadata, err := i.readMetadata(ctx, current.Key)
+	if len(metadata.Versions) >= wire.MaxVersionCount {
+		change = planSkip("it has %d versions, which is the limit; read the value that you need, and save it with `kv put`, "+
+			"which prunes", wire.MaxVersionCount)
+	}
+	if errors.Is(err, client.ErrNotFound) { // The change's condition reports the purge.
+		err = nil
+	}
+	return change, err
 }
 
 // commitChanges halves changes until each part fits a transaction.

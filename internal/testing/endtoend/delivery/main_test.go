@@ -43,6 +43,7 @@ func TestCommands(t *testing.T) {
 			"ImportReplacesAnExpiringValue": f.testImportReplacesAnExpiringValue, "ImportOverLargeMetadata": f.testImportOverLargeMetadata,
 			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete, "IdleSyncRestoresFile": f.testIdleSyncRestoresFile,
 			"RestoreFromBackup": f.testRestoreFromBackup, "RollbackToTime": f.testRollbackToTime, "PurgeAsksOnTerminal": f.testPurgeAsksOnTerminal,
+			"RollbackAtVersionLimit": f.testRollbackAtVersionLimit,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,4 +154,21 @@ func (f *fixture) testPurgeAsksOnTerminal(t *testing.T) {
 		require.Equal(t, test.input != "", strings.Contains(string(output), "remove 1 keys under "+prefix))
 		require.Equal(t, test.isPurged, f.requireStatus(t, 0, "kv", "list", prefix) == "")
 	}
+}
+
+func (f *fixture) testRollbackAtVersionLimit(t *testing.T) {
+	const prefix = "org1/default/version-limit/"
+	f.commitOperations(t, client.NewPut(prefix+"full", []byte("correct")), client.NewPut(prefix+"other", []byte("correct")))
+	first, err := f.session.Get(endtoend.NewContext(t), prefix+"full")
+	require.NoError(t, err)
+	wrongPut := client.NewPut(prefix+"full", []byte("wrong")).WithoutPruning()
+	for range 3 {
+		f.commitOperations(t, slices.Repeat([]client.Operation{wrongPut}, 333)...)
+	}
+	f.putValue(t, prefix+"other", "wrong")
+
+	f.requireStatus(t, 1, "kv", "rollback", prefix, "--at", first.CreatedAt.Format(time.RFC3339Nano))
+	f.requireValues(t, prefix, map[string]string{"full": "wrong", "other": "correct"})
+	_, err = f.session.GetVersion(endtoend.NewContext(t), prefix+"full", first.Version)
+	require.NoError(t, err)
 }
