@@ -102,7 +102,8 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 	for index, version := range record.GetVersions() {
 		metadata.Versions[index] = convertVersion(version)
 		if version.IsDeleted && version.HasDefaultExpiry { // A recorded expiry replaces this estimate below.
-			expiries[version.Version] = convertLogTime(max(version.CreatedAtNs+record.DeleteVersionAfterNs, version.DeletionTimeNs))
+			expiryNs := max(version.CreatedAtNs+record.DeleteVersionAfterNs, version.DeletionTimeNs)
+			expiries[version.Version] = convertLogTime(expiryNs)
 		}
 	}
 	for _, expiry := range record.GetDeletedVersionExpiries() {

@@ -39,5 +39,6 @@ func TestDefaultExpiryOfDeletedVersionIsEstimatedBeforeSwitch(t *testing.T) {
 		client.NewPut(key, nil), client.NewDelete(key, 1, 2)))
 	metadata, err := owner.GetMetadata(c.ctx, key)
 	require.NoError(t, err)
-	require.Equal(t, map[uint64]time.Time{2: metadata.Versions[1].CreatedAt.Add(time.Hour)}, metadata.DeletedVersionExpiries)
+	expected := map[uint64]time.Time{2: metadata.Versions[1].CreatedAt.Add(time.Hour)}
+	require.Equal(t, expected, metadata.DeletedVersionExpiries)
 }

@@ -60,7 +60,8 @@ var errorClasses = []struct {
 	{client.ErrDenied, exitDenied, "Check the name, and which identity the configuration holds. A namespace's owner gives access with `heptad namespace grant`; administration needs an operator."},
 	{client.ErrCursorTooOld, exitFailure, "Changes are kept for 10 minutes. Watch again without --from, then read the current values."},
 	{client.ErrRateLimited, exitFailure, "Nothing was changed. Wait a few seconds, then retry."},
-	{client.ErrQuotaExceeded, exitFailure, "Nothing was changed. See `heptad quota show` as the namespace's owner, then destroy versions or purge keys; a soft delete frees nothing. " +
+	{client.ErrQuotaExceeded, exitFailure, "Nothing was changed. See `heptad quota show` as the namespace's owner, " +
+		"then destroy versions or purge keys; a soft delete frees nothing. " +
 		"After purges of more than a whole quota, new keys must wait up to 10 minutes."},
 	{client.ErrInvalidAudit, exitFailure, "Check that the file is unmodified output of `heptad audit` for this company and cluster."},
 	{envelope.ErrInvalidWrap, exitFailure, "The author named above wrapped that data key wrongly, or to a key that is lost. Have a company that can read it run `heptad company rewrap`, or put the value again."},

@@ -158,7 +158,8 @@ under the latest member list in the company's trust files and on its stopped rep
 		}
 		record := newRestoreRecord(plan)
 		record.Source, record.StateDigest = source.GetPath(), source.StateDigest
-		return call.printResult(record, "%sPlan %s restores %s to sequence %d of %s, with member list version %d. Later writes are lost. It needs %d approvals."+
+		return call.printResult(record, "%sPlan %s restores %s to sequence %d of %s, with member list version %d. "+
+			"Later writes are lost. It needs %d approvals."+
 			"\nstate digest: %s",
 			record.formatProtocolVersion(),
 			plan.Digest, record.Source, plan.Sequence, source.Time.Format(time.RFC3339), plan.Members.Version, plan.Members.GetQuorumSize(),

@@ -8,6 +8,6 @@ A design review by a model found that the switch to a new revision worked, but t
 
 **Restores.** A plan has the later of the source's revision and the planner's disk's, and an approver whose disk has a later one refuses. Always writing the latest revision would have switched a half-upgraded cluster. If all disks are lost, nothing records a switch after the backup; each restore command then prints the version and the remedy.
 
-**Tests.** The shared test genesis has version 2, so `rules.Current` is the revision in force, and forged blocks are not refused for their revision. See `protocol_version_test.go` and `TestRestoreOfSourceBeforeSwitchKeepsRulesOfDisk`. v0.4.0's binary was run by hand for the get, the backup and the refused start after a switch.
+**Tests.** The shared test genesis has version 2, so `rules.Current` is the revision in force, and forged blocks are not refused for their revision. See `protocol_version_test.go` and `TestRestoreOfSourceBeforeSwitchKeepsRulesOfDisk`. v0.4.0's binary was run by hand for the get, the backup, the refused start and the refused restore after a switch. `make mutation-test-short` kills every mutant under revision 4.
 
 **Cost.** `heptad status` makes one more read.

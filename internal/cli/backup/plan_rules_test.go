@@ -24,7 +24,8 @@ func TestRestoreOfSourceBeforeSwitchKeepsRulesOfDisk(t *testing.T) {
 	c.writeWAL(1, c.buildDecisionRecords(0, first, buildBaseBlock(first, c.signDecision(change)...)))
 	sourcePath := c.exportDisk(0, first.Sequence)
 	writePlan := func(member int) *membership.RestorePlan {
-		plan, _, err := c.loadCompany(member).WritePlan(c.getPath(member, "plan.bin"), []string{sourcePath}, DiskOptions{}, c.now)
+		planPath := c.getPath(member, "plan.bin")
+		plan, _, err := c.loadCompany(member).WritePlan(planPath, []string{sourcePath}, DiskOptions{}, c.now)
 		require.NoError(t, err)
 		return plan
 	}

@@ -163,7 +163,9 @@ func (b *revertBatch) planAndCommit(ctx context.Context) error {
 }
 
 // skipAtVersionLimit replaces a change whose put would fail, and with it those of all other keys of its batch.
-func (i *Importer) skipAtVersionLimit(ctx context.Context, current client.GetResult, change keyChange) (keyChange, error) {
+func (i *Importer) skipAtVersionLimit(
+	ctx context.Context, current client.GetResult, change keyChange,
+) (keyChange, error) {
 	if change.VersionCount == 0 || current.CurrentVersion < wire.MaxVersionCount {
 		return change, nil
 	}

@@ -147,7 +147,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrCorruptLog, err)
 	}
-	if head.Sequence > 0 { // Founders that run v0.4.0 ignore the genesis record's revision, so the log may have a lower one.
+	if head.Sequence > 0 { // Founders that run v0.4.0 ignore the genesis record's revision, so the log's may be lower.
 		n.core.RaiseRules(head.Rules)
 	}
 	if memberCount := n.core.GetMembers().GetMemberCount(); n.self < 0 || n.self >= memberCount {

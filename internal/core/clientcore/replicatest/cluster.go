@@ -98,7 +98,9 @@ func (c *Cluster) executeBlock(timeOffset time.Duration, requests ...*operation.
 
 func (c *Cluster) executeBlockAt(logTime int64, requests []*operation.Request) error {
 	head := c.Machine.GetHead()
-	block := operation.NewBlock(operation.BlockHeader{Rules: c.rules, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime}, requests)
+	block := operation.NewBlock(operation.BlockHeader{
+		Rules: c.rules, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: logTime,
+	}, requests)
 	execution, err := c.Machine.Execute(block)
 	if err != nil {
 		return err

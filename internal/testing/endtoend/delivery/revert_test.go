@@ -158,7 +158,8 @@ func (f *fixture) testPurgeAsksOnTerminal(t *testing.T) {
 
 func (f *fixture) testRollbackAtVersionLimit(t *testing.T) {
 	const prefix = "org1/default/version-limit/"
-	f.commitOperations(t, client.NewPut(prefix+"full", []byte("correct")), client.NewPut(prefix+"other", []byte("correct")))
+	f.commitOperations(t, client.NewPut(prefix+"full", []byte("correct")),
+		client.NewPut(prefix+"other", []byte("correct")))
 	first, err := f.session.Get(endtoend.NewContext(t), prefix+"full")
 	require.NoError(t, err)
 	wrongPut := client.NewPut(prefix+"full", []byte("wrong")).WithoutPruning()
