@@ -10,6 +10,8 @@ const (
 	// MaxResponseBytes and MaxResponseBlockCount are the sizes after which a response ends at the next certificate.
 	MaxResponseBytes      = 2 << 20
 	MaxResponseBlockCount = wire.MaxLogResponseBlockCount / 4
+	// maxResponseBlockBytes leaves room in a peer message for the blocks' framing and the largest certificate.
+	maxResponseBlockBytes = wire.MaxPeerMessageBytes - 2*wire.MaxMemberCount*wire.MaxMemberSignatureBytes
 )
 
 // ReadRange passes the response to request, or nil, to handleResponse: at once if the blocks are in memory, and
@@ -33,7 +35,7 @@ func (l *Log) ReadRange(request *wire.LogRequest, maxSequence uint64, handleResp
 }
 
 // selectEntries copies entries of one epoch that end at a certificate: the last one within the request, or else the
-// first one after it.
+// first one after it. It returns none if the receiver would refuse that many bytes.
 func (l *Log) selectEntries(request *wire.LogRequest, maxSequence uint64) []logEntry {
 	firstSequence := request.GetFirstSequence()
 	first := l.getEntry(firstSequence)
@@ -47,6 +49,9 @@ func (l *Log) selectEntries(request *wire.LogRequest, maxSequence uint64) []logE
 		entry := l.getEntry(sequence)
 		isFull := l.getEndBytes(sequence-1)-startBytes >= maxBytes || len(entries) >= MaxResponseBlockCount
 		if entry.epoch != first.epoch || (certifiedCount > 0 && (isFull || sequence > request.LastSequence)) {
+			break
+		}
+		if entry.endBytes-startBytes > maxResponseBlockBytes {
 			break
 		}
 		entries = append(entries, *entry)

@@ -10,13 +10,24 @@ import (
 // blockStore holds the uncommitted blocks of the current epoch. A logged block stays until a commit
 // passes it, because any later view may choose it as part of its tip.
 type blockStore struct {
-	blocks        map[wire.Digest]storedBlock
+	blocks map[wire.Digest]storedBlock
+	// unloggedBytes is the sum of getChargedBytes.
 	unloggedBytes int
 }
 
 type storedBlock struct {
 	*operation.Block
 	isLogged bool
+	// isInTipWindow reports a view's tip, or one of its ancestors that no member may have committed.
+	isInTipWindow bool
+}
+
+// getChargedBytes returns what the block counts toward holdBytes.
+func (b storedBlock) getChargedBytes() int {
+	if b.isLogged || b.isInTipWindow {
+		return 0
+	}
+	return len(b.Encoded)
 }
 
 func (s *blockStore) get(block Reference) *operation.Block {
@@ -41,18 +52,32 @@ func (s *blockStore) markLogged(block *operation.Block) bool {
 	stored, isStored := s.blocks[block.Digest]
 	if isStored && !stored.isLogged {
 		s.blocks[block.Digest] = storedBlock{Block: stored.Block, isLogged: true}
-		s.unloggedBytes -= len(stored.Encoded)
+		s.unloggedBytes -= stored.getChargedBytes()
 	}
 	return !stored.isLogged
+}
+
+// markTipWindow exempts the window that ends at tip from holdBytes. A quorum has logged those blocks, and no view
+// commits until this replica can hold all of them, even if that quorum applied no limit to their size.
+func (s *blockStore) markTipWindow(tip Reference) {
+	digest := tip.Digest
+	for range windowBlockCount {
+		stored, isStored := s.blocks[digest]
+		if !isStored {
+			return
+		}
+		s.unloggedBytes -= stored.getChargedBytes()
+		stored.isInTipWindow = true
+		s.blocks[digest] = stored
+		digest = stored.Parent
+	}
 }
 
 func (s *blockStore) removeWhere(shouldRemove func(storedBlock) bool) {
 	for digest, stored := range s.blocks {
 		if shouldRemove(stored) {
 			delete(s.blocks, digest)
-			if !stored.isLogged {
-				s.unloggedBytes -= len(stored.Encoded)
-			}
+			s.unloggedBytes -= stored.getChargedBytes()
 		}
 	}
 }

@@ -176,6 +176,9 @@ func (c *Core) getWindow() ([]*operation.Block, bool) {
 	if c.voting.hasTip {
 		window, status = c.traceChain(c.voting.anchor)
 	}
+	if status == chainIncomplete {
+		c.blocks.markTipWindow(c.voting.anchor)
+	}
 	// A block that was committed in this view descends from the view's tip, and nothing that
 	// conflicts with it can be prepared by a quorum in this view. So a replica that missed the
 	// NEW-VIEW or some proposals, or that prepared a losing branch, resumes voting from it.

@@ -54,7 +54,7 @@ func (c *Core) resetRound() {
 	}
 	// Fetched blocks usually stay, or a fetch that outlasts a view would never finish.
 	if c.blocks.unloggedBytes >= holdBytes {
-		c.blocks.removeWhere(func(block storedBlock) bool { return !block.isLogged })
+		c.blocks.removeWhere(func(block storedBlock) bool { return block.getChargedBytes() > 0 })
 	}
 	c.fetches = nil
 }

@@ -127,8 +127,9 @@ func consumeBytesField(encoded []byte) (number protowire.Number, content, rest [
 	return number, content, encoded[fieldBytes:]
 }
 
-// GetCost returns the cost of the block, which exceeds that of its requests.
-func (b *Block) GetCost() int { return blockOverheadCost + b.requestCost }
+// GetCost returns the cost of the block, which exceeds that of its requests. It is at least the block's size, which a
+// Byzantine primary can raise without any request, so every limit on cost is one on bytes too.
+func (b *Block) GetCost() int { return max(blockOverheadCost+b.requestCost, len(b.Encoded)) }
 
 // IsFull reports whether the primary could not have added another request.
 func (b *Block) IsFull() bool { return b.requestCost >= FullBlockCost }
