@@ -36,8 +36,10 @@ type Fetcher struct {
 	choice   snapshotChoice
 	// transfer is nil unless a snapshot is being fetched or installed.
 	transfer *Transfer
-	// stalledSequence is the last checkpoint whose transfer stalled since one was installed.
-	stalledSequence uint64
+	// failedSequence is the last checkpoint whose sources withdrew it or stalled, since one was installed.
+	failedSequence uint64
+	// hasTransferStalled reports a stall since then.
+	hasTransferStalled bool
 }
 
 // NewFetcher returns a Fetcher without open requests.

@@ -59,7 +59,7 @@ func (f *Fetcher) GetLogFetchSequence() uint64 {
 		return f.log.lagSequence // The catch-up resumes once enough members are connected.
 	}
 	isLogArriving := (f.log.hasRequested || f.IsFetchingLog()) && f.log.failureCount == 0
-	isSnapshotArriving := f.transfer != nil && f.transfer.hasManifest && f.stalledSequence == 0
+	isSnapshotArriving := f.transfer != nil && f.transfer.hasManifest && !f.hasTransferStalled
 	if isLogArriving || isSnapshotArriving {
 		return f.GetConfirmedSequence()
 	}

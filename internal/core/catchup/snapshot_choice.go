@@ -77,7 +77,7 @@ func (f *Fetcher) isLogCheaper(sequence, snapshotBytes uint64) bool {
 // isSnapshotReplacingLog reports a transfer that is cheaper than the log, and that a correct member serves.
 func (f *Fetcher) isSnapshotReplacingLog() bool {
 	transfer := f.transfer
-	return transfer != nil && transfer.isOptional && transfer.hasManifest && f.stalledSequence == 0 &&
+	return transfer != nil && transfer.isOptional && transfer.hasManifest && !f.hasTransferStalled &&
 		f.Core.CountMembers(transfer.isServedBy) >= f.getWeakQuorumSize()
 }
 

@@ -66,10 +66,10 @@ func (t *Transfer) isServedBy(status *wire.Status) bool {
 func (f *Fetcher) GetTransfer() *Transfer { return f.transfer }
 
 // StartTransfer fetches the highest checkpoint that f+1 members directly state, unless a transfer is in progress.
-// After a stall it tries a lower one, because only Byzantine members may claim to serve the highest.
+// After a failure it tries a lower one, because only Byzantine members may claim to serve the highest.
 func (f *Fetcher) StartTransfer() {
 	if f.transfer == nil {
-		f.transfer = f.chooseCheckpoint(f.stalledSequence)
+		f.transfer = f.chooseCheckpoint(f.failedSequence)
 	}
 	if f.transfer == nil {
 		f.transfer = f.chooseCheckpoint(math.MaxUint64)
@@ -122,12 +122,12 @@ func (f *Fetcher) AdvanceTransfer() (isComplete bool) {
 	case !isServed && transfer.hasManifest && !f.Clock.IsDue(transfer.servedTime.Add(sourceAbsenceTimeout)):
 		transfer.absenceAllowance = sourceAbsenceTimeout
 	case !isServed:
-		f.abortTransfer()
+		f.failTransfer()
 	case isStalled && f.countStatusesSince(transfer.activeTime.Add(consensus.IdleStatusInterval)) < f.getWeakQuorumSize():
 		// This replica's link may be down.
 	case isStalled:
-		f.stalledSequence = transfer.Sequence
-		f.abortTransfer()
+		f.hasTransferStalled = true
+		f.failTransfer()
 	default:
 		f.advanceRequests()
 		f.requestParts()
@@ -154,6 +154,13 @@ func (f *Fetcher) countStatusesSince(startTime time.Time) (count int) {
 	return count
 }
 
+// failTransfer ends a transfer because of its sources. Byzantine ones can cause that at will, so the next attempt
+// must be for another checkpoint (C8).
+func (f *Fetcher) failTransfer() {
+	f.failedSequence = f.transfer.Sequence
+	f.abortTransfer()
+}
+
 // abortTransfer keeps the stored chunks, which the next transfer reuses where they still match.
 func (f *Fetcher) abortTransfer() {
 	transfer := f.transfer
@@ -171,6 +178,6 @@ func (f *Fetcher) abortTransfer() {
 // FinishTransfer ends a transfer that the caller has installed.
 func (f *Fetcher) FinishTransfer() {
 	f.choice = snapshotChoice{transferDuration: f.Clock.Now.Sub(f.transfer.startTime)}
-	f.transfer, f.stalledSequence, f.log.failureCount = nil, 0, 0
+	f.transfer, f.failedSequence, f.hasTransferStalled, f.log.failureCount = nil, 0, false, 0
 	f.requests.cancel(partRequest)
 }
