@@ -50,6 +50,8 @@ type MessageReceived struct {
 	message consensus.Message
 	// listStatement is the verified content of a NextMemberList.
 	listStatement listStatement
+	// isOwnCommand reports an OwnRequest that its sender's replica has signed.
+	isOwnCommand bool
 }
 
 // SetVerificationTime records how long Node.DecodeMessage took, which counts toward the timeout (V4).

@@ -24,7 +24,18 @@ func (n *Node) DecodeMessage(member int, message *wire.PeerMessage) (MessageRece
 	if err != nil {
 		return MessageReceived{}, fmt.Errorf("%w: member=%d: %w", ErrInvalidMessage, member, err)
 	}
+	if message.GetOwnRequest() != nil {
+		event.isOwnCommand = n.isCommandOfReplica(member, event.message.Requests[0])
+	}
 	return event, nil
+}
+
+// isCommandOfReplica reports whether a signing key of member signed request. The sender of an OwnRequest can cancel it
+// by ending its binding (C5), so it must not be able to submit anybody else's command that way.
+func (n *Node) isCommandOfReplica(member int, request *operation.Request) bool {
+	signer, err := n.serving.Load().Members.VerifySigningChainAtIssuance(request.Body.SignerChain)
+	return err == nil && signer.Member == member && bytes.Equal(signer.PublicKey, request.Body.SignerKey) &&
+		request.IsMembershipCommand()
 }
 
 func (n *Node) decodeBodies(message *consensus.Message) error {
@@ -141,8 +152,8 @@ func (e MessageReceived) applyTo(n *Node) {
 	case *wire.PeerMessage_Status:
 		n.handleStatus(member, body.Status)
 	case *wire.PeerMessage_OwnRequest:
-		if request := message.Requests[0]; request.IsMembershipCommand() && !n.isExcluded(member) {
-			n.core.EnqueueReplicaCommand(member, request)
+		if e.isOwnCommand && !n.isExcluded(member) {
+			n.core.EnqueueReplicaCommand(member, message.Requests[0])
 		}
 	case *wire.PeerMessage_NextMemberList:
 		n.handleListStatement(member, e.listStatement)
