@@ -9,14 +9,29 @@ import (
 
 // CanStartNextEpoch reports whether the replica has executed the barrier and the others no longer
 // need its votes in the current epoch (M2). In recovery it does not count itself either, because f+1
-// statements of a later epoch end this one too.
-func (c *Core) CanStartNextEpoch(isDiskInDoubt bool) bool {
-	ownSequence := c.executedSequence
-	if isDiskInDoubt {
-		ownSequence = 0
+// statements of a later epoch end this one too. nextMembers is the member list after the barrier.
+func (c *Core) CanStartNextEpoch(nextMembers *membership.MemberList, isDiskInDoubt bool) bool {
+	if !c.hasEnded {
+		return false
 	}
-	return c.hasEnded && (c.FindQuorumValue(ownSequence, (*wire.Status).GetExecutedSequence) >= c.head.Sequence ||
-		c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number)
+	if c.FindKthHighest(c.members.GetFaultCount()+1, 0, (*wire.Status).GetEpoch) > c.epoch.Number {
+		return true
+	}
+	executedCount, remainingCount := 0, 0
+	for member, status := range c.statuses {
+		hasExecuted := status.GetExecutedSequence() >= c.head.Sequence && !status.GetIsDiskInDoubt()
+		if member == c.Self {
+			hasExecuted = c.IsCounted(member) && !isDiskInDoubt
+		}
+		if !hasExecuted {
+			continue
+		}
+		executedCount++
+		if nextMembers.IsVoter(member) {
+			remainingCount++
+		}
+	}
+	return executedCount >= c.members.GetQuorumSize() && remainingCount >= c.members.ComputeHandOverSize(nextMembers)
 }
 
 // StartEpoch begins a later epoch in the current view, whose timers keep running (M4). The core

@@ -100,6 +100,8 @@ type Node struct {
 
 	// members is the list that peers is laid out for.
 	members *membership.MemberList
+	// promotedMembers caches the list to which this replica's promotion would lead.
+	promotedMembers *membership.MemberList
 	// memberListSteps leads to the member list of the started epoch.
 	memberListSteps []*wire.MemberListStep
 	// confirmedListVersion is that of the latest member list that is known to have committed a block.
@@ -148,7 +150,7 @@ func (n *Node) advance() {
 		return
 	}
 	n.expireBindings()
-	if n.core.CanStartNextEpoch(n.recovery.isRecovering) {
+	if n.core.CanStartNextEpoch(n.execution.head.Epoch.MemberList, n.recovery.isRecovering) {
 		n.core.StartEpoch(n.execution.head.Epoch)
 		n.adoptEpoch()
 	}

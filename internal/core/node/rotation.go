@@ -148,7 +148,7 @@ func (n *Node) rotateKeys() {
 	isInstallable := keys.pending != nil && keys.pending.Active.Generation == generation+1 && n.isInstallable(&keys.pending.Active) &&
 		(futureKey == nil || keys.pending.Active.NotAfter.Before(futureKey.NotAfter)) // Else a slow own clock would rotate without end.
 	if isInstallable {
-		if n.recovery.isRecovering && !n.hasVotingQuorum() {
+		if (n.recovery.isRecovering && !n.hasVotingQuorum()) || n.isPromotionPremature() {
 			return
 		}
 		// A repeat is useful only if the cluster has ordered something since the last one.

@@ -14,11 +14,12 @@ func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
 	options := DefaultOptions(4)
 	options.SpareCount = 1
 	s := startClusterWithOptions(t, options)
-	s.Kill(down)
 	dropMessages(s, func(packet Packet) bool {
 		return packet.From == replaced && packet.Message.GetStatus() != nil && s.ledger.getLatestEpoch().IsVoter(added)
 	})
 	s.AddMember(added, replaced)
+	waitUntil(t, s, func() bool { return s.GetStatus(added).QueuedRequestCount > 0 })
+	s.Kill(down)
 	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
 	require.NoError(t, s.RunFor(10*time.Millisecond))
 	s.Kill(replaced)

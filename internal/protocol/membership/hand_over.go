@@ -1,0 +1,19 @@
+package membership
+
+// ComputeRetirementSize returns how many voters of both l and next must have left l so that it has no quorum any more:
+// not even of the voters that missed the change, those that it removes, and the Byzantine members that next tolerates.
+func (l *MemberList) ComputeRetirementSize(next *MemberList) int {
+	return l.GetVoterCount() - l.GetQuorumSize() + next.GetFaultCount() + 1
+}
+
+// ComputeHandOverSize returns how many voters of both l and next must execute a barrier before next starts (M2). That
+// is ComputeRetirementSize, unless f silent voters could then halt the cluster, as in a replacement among 3f+1.
+func (l *MemberList) ComputeHandOverSize(next *MemberList) int {
+	remainingCount := 0
+	for _, member := range l.voters {
+		if next.IsVoter(member) {
+			remainingCount++
+		}
+	}
+	return min(l.ComputeRetirementSize(next), remainingCount-l.GetFaultCount())
+}

@@ -1,0 +1,78 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+)
+
+// In these tests, members 4 and 5 miss a promotion that leads to seven voters. With two Byzantine members, and the
+// replaced one if there is any, they would be a quorum of the previous list.
+
+func startClusterWithSpare(t *testing.T, voterCount int) *Simulation {
+	t.Helper()
+	options := DefaultOptions(voterCount)
+	options.SpareCount = 1
+	return startClusterWithOptions(t, options)
+}
+
+func TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum(t *testing.T) {
+	for name, testCase := range map[string]struct{ added, replaced int }{"addition": {6, -1}, "replacement": {7, 6}} {
+		t.Run(name, func(t *testing.T) {
+			s := startClusterWithSpare(t, testCase.added)
+			s.Kill(4)
+			s.Kill(5)
+			s.AddMember(testCase.added, testCase.replaced)
+			require.NoError(t, s.RunFor(3*time.Second))
+			require.True(t, s.ledger.getLatestEpoch().IsCandidate(testCase.added), "M9 violated")
+			requireSavedPut(t, s, 0)
+
+			s.Start(4)
+			waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+			requireSavedPut(t, s, 0)
+		})
+	}
+}
+
+func TestM9FaultyMembersCannotBlockTheirOwnReplacement(t *testing.T) {
+	s := startClusterWithSpare(t, 7)
+	s.Kill(5)
+	s.Kill(6)
+	s.AddMember(7, 6)
+	waitForVoters(t, s, 0, 1, 2, 3, 4, 5, 7)
+	requireSavedPut(t, s, 0)
+}
+
+// putAfterMissedPromotion cuts members 4 and 5 off just as the candidate sends its command, and then starts a put.
+func putAfterMissedPromotion(t *testing.T, s *Simulation, added, replaced int) *Write {
+	t.Helper()
+	isCutOff := false
+	dropMessages(s, func(packet Packet) bool {
+		isCutOff = isCutOff || packet.Message.GetOwnRequest() != nil
+		return isCutOff && (packet.To == 4 || packet.To == 5)
+	})
+	s.AddMember(added, replaced)
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
+	write := s.startWrite(s.clients[1], s.buildTransaction(s.buildPut(0, nil)), nil, longDeadline)
+	require.NoError(t, s.RunFor(2*time.Second))
+	return write
+}
+
+func TestM2LargerListStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
+	s := startClusterWithSpare(t, 6)
+	write := putAfterMissedPromotion(t, s, 6, -1)
+	require.Nil(t, write.recordedResult, "M2 violated: the new list saved a write while the previous one had a quorum")
+	s.Kill(5)
+	s.Heal()
+	waitUntil(t, s, func() bool { return write.recordedResult != nil })
+}
+
+func TestReplacementStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
+	write := putAfterMissedPromotion(t, startClusterWithSpare(t, 7), 7, 6)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.Nil(t, write.recordedResult, "the new list saved a write while the previous one had a quorum")
+	})
+}

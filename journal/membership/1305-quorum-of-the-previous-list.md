@@ -1,0 +1,23 @@
+# The previous member list kept its quorum (`member-3`)
+
+Found by a model tester, with unchanged binaries.
+
+**Symptom.** Six voters added a seventh while two were down. Two others later started from old images, and with those two forked the log. With `--replace`, the removed company took part.
+
+**Cause.** M2 needed q of the previous voters. The others, the removed one and the new list's f' faulty members can be q again.
+
+**Fix.** The previous list has no quorum once n-q+f'+1 remaining voters have left it (`ComputeRetirementSize`).
+
+- The hand-over waits for that many. For additions and removals, f silent members cannot prevent that.
+- Waiting there halts the cluster, so a candidate sends its INSTALL-KEYS only once that many report its epoch. My first version also withheld repetitions, which left a lost command unsent (`TestR7ListIsNotSavedBeforeItHasCommittedBlock`).
+
+**What is impossible.** A replacement among 3f+1 needs 2f+1 of the 3f remaining voters. Let f of them fall silent just as the promotion is ordered. If they have crashed, the cluster must go on. If they are only cut off, they, the replaced company and
+f members that lie later are a previous quorum, which must serve because it cannot tell itself from a cluster with f crashes. The others cannot distinguish the two cases. A joint configuration moves the same problem to its own first step.
+So the hand-over needs one fewer there, and only the candidate's wait protects a replacement: the cut must now fall between its check and the barrier. A removal and then an addition has no such window, and tolerates f-1 in between.
+
+**Tests.** `TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum`, `TestM2LargerListStartsOnlyOncePreviousListHasNoQuorum`, `TestM9FaultyMembersCannotBlockTheirOwnReplacement`.
+`TestReplacementStartsOnlyOncePreviousListHasNoQuorum` is expected to fail. `TestHandOverFinishesWithoutTheReplacedMember` now stops its member after the candidate's check, or no hand-over would begin.
+
+**Cost.** f members that are down delay the replacement of another member, though not their own, nor any removal.
+
+**Not done.** A replica on a fork does not report it or recover by itself. After growth to seven, two Byzantine members are f+1 of the previous list for a replica that still has it; a threshold of q-f would cover that.
