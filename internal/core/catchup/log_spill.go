@@ -29,6 +29,9 @@ type spillLocation struct {
 	offset, length, checksum uint32
 }
 
+// HasSpilledBlocks reports whether the log takes space in Store.
+func (l *Log) HasSpilledBlocks() bool { return len(l.segments) > 0 }
+
 // getSpilledSequence returns the last block that is not in memory.
 func (l *Log) getSpilledSequence() uint64 {
 	if len(l.segments) == 0 {

@@ -130,8 +130,6 @@ type round struct {
 	lastProposalTime time.Time
 	lastRequestCount int
 	shares           pipelineShares
-	// proposalIndexes are the WAL records of this replica's latest proposals, oldest first.
-	proposalIndexes []uint64
 	// hasRejectedProposal limits the notices about an invalid proposal to one.
 	hasRejectedProposal bool
 }

@@ -14,7 +14,8 @@ const (
 	// A request that arrives during a flood waits for no more than that.
 	pipelineCost               = 2 << 20
 	pipelineCostPerMillisecond = 64 << 10
-	// UnsyncedProposalCount is how far a primary proposes beyond its last durable proposal.
+	// UnsyncedProposalCount is how far a primary of v0.4.0 or earlier proposed beyond its last durable proposal. A WAL
+	// does not name the build that wrote it, so every restart treats those sequence numbers as signed (O2).
 	UnsyncedProposalCount = 4
 )
 
@@ -24,7 +25,7 @@ const (
 	// bodies. A replica that lags more catches up from the log (C1).
 	holdBlockCount = 4 * windowBlockCount
 	// holdBytes bounds the bodies held without a vote. Twice as much is allowed for bodies that the
-	// next vote or a certificate requires. A block has fewer bytes than units of cost.
+	// next vote or a certificate requires. A block has no more bytes than units of cost.
 	holdBytes = 2 * windowCost
 
 	// maxFetchCount bounds the requests for bodies that no vote waits for yet. Resent votes can name a whole window.

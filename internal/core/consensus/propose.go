@@ -33,12 +33,8 @@ func (c *Core) proposeBlock() {
 	c.round.proposals[block.Sequence] = &proposal{Vote: vote}
 	c.rememberVote(vote, nil)
 	encoder := c.newProposalEncoder(vote, block)
-	// The backups' syncs overlap with this one. A durable vote of this view reserves the next
-	// UnsyncedProposalCount sequence numbers, at which NewCore never signs again (O2).
-	indexes := append(c.round.proposalIndexes, c.Outbox.lastIndex)
-	c.round.proposalIndexes = indexes[max(0, len(indexes)-UnsyncedProposalCount):]
-	reservingIndex := indexes[0]
-	c.Outbox.runAfterRecord(reservingIndex, func() { c.sendProposal(encoder) })
+	// The proposal counts as a PREPARE, so a restart must find the block and refuse the reads that it could change (W7).
+	c.Outbox.RunAfterSync(func() { c.sendProposal(encoder) })
 }
 
 // sendProposal leaves out the members that fetch the log from too far behind to hold the block. They would discard it

@@ -152,8 +152,9 @@ func (n *Node) maintainCheckpoints() {
 	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
 		n.checkpoints.digests = n.checkpoints.digests[1:]
 	}
+	n.probeWAL()
 	n.compactLog(certified)
-	n.truncateWAL(max(certified, min(latest, n.log.GetBaseSequence())))
+	n.truncateWAL(max(certified, min(latest, n.log.GetFirstDigestSequence())))
 }
 
 // getCertifiedSequence returns the last checkpoint that q members state, this replica included.

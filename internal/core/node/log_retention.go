@@ -19,6 +19,8 @@ const (
 	logOverrunFactor = 4
 	// A WAL sync that takes diskFullDelay may be waiting for the space of the spilled log.
 	diskFullDelay = 3 * time.Second
+	// A backup tests its own WAL once the primary reports a disk latency of diskProbeLatency.
+	diskProbeLatency = 500 * time.Millisecond
 )
 
 // logLease keeps the blocks after sequence for a member, also while it is disconnected (O7, C2).
@@ -44,9 +46,21 @@ func (n *Node) isLeaseActive(member int, lease logLease) bool {
 // compactLog takes the last checkpoint that q members state. Then f+1 correct ones can state it or a later one, so
 // the blocks before it only save time (C2).
 func (n *Node) compactLog(certifiedSequence uint64) {
+	n.log.ReleaseDigests(certifiedSequence)
 	n.log.Compact(n.findUnneededSequence(certifiedSequence), certifiedSequence, n.limits.RetainedLogBytes)
 	memoryLimit := logOverrunFactor * max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes)
 	n.log.Truncate(n.checkpoints.getLatestSequence(), memoryLimit)
+}
+
+// probeWAL syncs one record when the primary's disk stalls. No proposal arrives then, so the replica would not
+// notice that its own WAL waits for the space of the spilled log too.
+func (n *Node) probeWAL() {
+	status, _ := n.core.GetPeerStatus(n.getEpoch().GetPrimary(n.core.GetView()))
+	isProbeNeeded := time.Duration(status.GetDiskLatencyNs()) >= diskProbeLatency && n.log.HasSpilledBlocks()
+	if isProbeNeeded && !n.wal.hasProbed {
+		n.saveReplicaState()
+	}
+	n.wal.hasProbed = isProbeNeeded
 }
 
 // findUnneededSequence returns the last block up to maxSequence that no lease covers. A lagging member's lease is

@@ -89,7 +89,7 @@ func (n *Node) serveLog(member int, request *wire.LogRequest) {
 
 // serveExecutedQuery states directly which block this replica executed at sequence (C1).
 func (n *Node) serveExecutedQuery(member int, sequence uint64) {
-	digest, isKnown := n.log.GetDigest(sequence)
+	digest, isKnown := n.log.FindCommittedDigest(sequence)
 	if !isKnown || !n.canServe(member) || sequence > n.execution.head.Sequence {
 		return
 	}

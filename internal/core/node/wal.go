@@ -29,6 +29,8 @@ type walTracker struct {
 	// syncEndTime is when the latest sync completed.
 	syncEndTime time.Time
 	isStalled   bool
+	// hasProbed limits Node.probeWAL to one record per stall.
+	hasProbed bool
 }
 
 type segment struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -56,6 +57,15 @@ func runFuzzScript(t testing.TB, observe Filter, enterStep func(s *Simulation, s
 	require.NoError(t, s.Converge())
 }
 
+// removeProposedRequests returns a proposal of an empty block with the same header, which must be signed again.
+func removeProposedRequests(t testing.TB, proposal *wire.Proposal) *wire.PeerMessage {
+	block, err := operation.DecodeCommittedBlock(proposal.Block, wire.Digest{})
+	require.NoError(t, err)
+	emptyBlock, vote := operation.NewBlock(block.BlockHeader, nil), proposal.Vote.CloneVT()
+	vote.Ballot.Digest = emptyBlock.Digest[:]
+	return wrapProposal(vote, emptyBlock)
+}
+
 // FuzzRunningCluster has a liar send one frame to every correct replica, optionally after signing it
 // again with every key that the adversary holds. The safety checks must hold and the cluster must
 // converge. The corpus holds one message of each kind from each step.
@@ -66,8 +76,14 @@ func FuzzRunningCluster(fuzz *testing.F) {
 	}
 	var currentStep uint8
 	runFuzzScript(fuzz, func(packet Packet) bool {
-		if kind := GetMessageKind(packet.Message); frames[currentStep][kind] == nil && (packet.From == fuzzLiar || getOwnVote(packet.Message) == nil) {
-			frames[currentStep][kind] = wire.Encode(packet.Message)
+		kind, step := GetMessageKind(packet.Message), currentStep
+		// At the start of this step, no client has signed the requests of its proposal, so no liar could have them.
+		if proposal := packet.Message.GetProposal(); proposal != nil && packet.From == fuzzLiar && frames[step][kind] == nil {
+			frames[step][kind] = wire.Encode(removeProposedRequests(fuzz, proposal))
+			kind, step = "earlier_proposal", step+1
+		}
+		if step < fuzzStepCount && frames[step][kind] == nil && (packet.From == fuzzLiar || getOwnVote(packet.Message) == nil) {
+			frames[step][kind] = wire.Encode(packet.Message)
 		}
 		return true
 	}, func(_ *Simulation, step uint8) { currentStep = step })

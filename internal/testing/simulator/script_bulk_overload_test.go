@@ -46,8 +46,17 @@ func TestV5LargeWritesThatSkipThePrimaryCauseNoSuspicion(t *testing.T) {
 
 // One identity's part of a queue holds 16 MiB.
 func TestBacklogBeyondTheQueueIsSentOnce(t *testing.T) {
+	var resendCount uint64
+	for seed := uint64(0); seed < 8 && resendCount == 0; seed++ {
+		resendCount = countBacklogResends(t, seed)
+	}
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, resendCount) })
+}
+
+func countBacklogResends(t *testing.T, seed uint64) uint64 {
 	const writeCount = 28
 	options := DefaultOptions(4)
+	options.Seed = seed
 	options.LaneLatencies[node.ExecutionLane] = 200 * time.Millisecond
 	s := startClusterWithOptions(t, options)
 	s.options.ValuePaddingBytes = 1000 << 10
@@ -58,5 +67,5 @@ func TestBacklogBeyondTheQueueIsSentOnce(t *testing.T) {
 		resendCount += sender.host.GetStatistics().ResendCount
 	}
 	t.Logf("resend_count=%d", resendCount)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, resendCount) })
+	return resendCount
 }

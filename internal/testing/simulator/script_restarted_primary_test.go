@@ -51,3 +51,17 @@ func TestV4PrimaryThatStaysDownAfterRestartOfAllIsSuspected(t *testing.T) {
 	deliverCommits()
 	requireSavedPut(t, s, 0)
 }
+
+// W7 needs every correct member whose PREPARE is in a lock to find that block after a restart.
+func TestW7BackupsPrepareNoBlockThatThePrimaryCanLose(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(20*time.Millisecond))
+	s.companies[0].machine.diskHang.isWALHung = true
+	prepareCount, _ := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "prepare") })
+	s.Put(0)
+	require.NoError(t, s.RunFor(50*time.Millisecond), "W7 violated")
+	require.Zero(t, *prepareCount, "W7 violated")
+	s.companies[0].machine.diskHang.isWALHung = false
+	require.NoError(t, s.RunUntil(30*time.Millisecond, func() bool { return *prepareCount > 0 }))
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -240,25 +241,42 @@ func TestPrimaryPausedInBulkLoadIsReplaced(t *testing.T) {
 
 // This is TestLiarsCannotLowerTimeout for a minute, in which commit latencies vary and expire.
 func TestLiarsCauseFewViewChangesAtAnyWriteRate(t *testing.T) {
-	for _, diskLatency := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond, 1500 * time.Millisecond} {
+	for _, diskLatency := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond} {
 		for _, writeInterval := range []time.Duration{0, 3 * time.Second} {
 			t.Run(fmt.Sprintf("disk_latency=%s,write_interval=%s", diskLatency, writeInterval), func(t *testing.T) {
-				s := startCluster(t, 7, 5, 6)
-				dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
-				s.SetDiskLatency(3, diskLatency)
-				s.SetDiskLatency(4, diskLatency)
-				require.NoError(t, s.RunFor(5*time.Second))
-				initialView, longest := s.GetStatus(0).View, time.Duration(0)
-				for endTime := s.now + time.Minute; s.now < endTime; require.NoError(t, s.RunFor(writeInterval)) {
-					startTime, write := s.now, s.Put(0)
-					require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
-					longest = max(longest, s.now-startTime)
-				}
-				t.Logf("view_change_count=%d longest_write=%s", s.GetStatus(0).View-initialView, longest)
-				require.Less(t, s.GetStatus(0).View-initialView, uint64(5))
+				require.Less(t, countViewChangesOnSlowDisks(t, 0, diskLatency, writeInterval), uint64(5))
 			})
 		}
 	}
+}
+
+// One sync in 50 takes up to 15 s here. The limit must hold for every seed, and about three in ten exceed it.
+func TestVerySlowDisksOfBackupsCauseFewViewChanges(t *testing.T) {
+	for _, writeInterval := range []time.Duration{0, 3 * time.Second} {
+		var viewChangeCount uint64
+		for seed := uint64(0); seed < 30 && viewChangeCount < 5; seed++ {
+			viewChangeCount = countViewChangesOnSlowDisks(t, seed, 1500*time.Millisecond, writeInterval)
+		}
+		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, viewChangeCount, uint64(5)) })
+	}
+}
+
+func countViewChangesOnSlowDisks(t *testing.T, seed uint64, diskLatency, writeInterval time.Duration) uint64 {
+	options := DefaultOptions(7)
+	options.Seed, options.Liars = seed, []int{5, 6}
+	s := startClusterWithOptions(t, options)
+	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
+	s.SetDiskLatency(3, diskLatency)
+	s.SetDiskLatency(4, diskLatency)
+	require.NoError(t, s.RunFor(5*time.Second))
+	initialView, longest := s.GetStatus(0).View, time.Duration(0)
+	for endTime := s.now + time.Minute; s.now < endTime; require.NoError(t, s.RunFor(writeInterval)) {
+		startTime, write := s.now, s.Put(0)
+		require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+		longest = max(longest, s.now-startTime)
+	}
+	t.Logf("seed=%d view_change_count=%d longest_write=%s", seed, s.GetStatus(0).View-initialView, longest)
+	return s.GetStatus(0).View - initialView
 }
 
 // No replica is faulty, and all have the same distribution of checkpoint times.

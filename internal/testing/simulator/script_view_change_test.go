@@ -104,14 +104,18 @@ func TestSavedWriteIsReadAfterEveryReplicaLostItsDecision(t *testing.T) {
 	require.Equal(t, wire.Code_CODE_OK, read.Result.Code)
 }
 
+// The restart finds the disk of a v0.4.0 primary, which sent its proposal before the sync.
 func TestPrimaryThatLostItsProposalDoesNotContradictIt(t *testing.T) {
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
+	primary := s.companies[0]
+	earlierDisk, earlierPosition := primary.machine.disk.copySynced(), primary.issuerPosition
 	s.SetDiskLatency(0, 50*time.Millisecond)
 	write := s.Put(0)
 	droppedCount, removeFilter := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "proposal") })
 	waitUntil(t, s, func() bool { return *droppedCount > 0 })
 	s.Crash(0)
+	primary.machine.disk, primary.issuerPosition = earlierDisk, earlierPosition
 	removeFilter()
 	s.SetDiskLatency(0, time.Millisecond)
 	s.Start(0)

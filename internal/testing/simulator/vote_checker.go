@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 
-	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -185,10 +184,7 @@ func (s *Simulation) checkVoteIsDurable(sender *process, ballot *wire.Ballot) {
 	switch ballot.Phase {
 	case wire.Phase_PHASE_PREPARE:
 		hasBlock := durable.blocks[wire.Digest(ballot.Digest)] || sender.isDecisionDurable(ballot.Sequence)
-		// A primary's durable vote of the same view reserves the next few sequence numbers.
-		isReserved := s.ledger.getMembers(ballot.Epoch).GetPrimary(ballot.View) == sender.member && durable.voting.sequence > 0 &&
-			durable.voting.epoch == ballot.Epoch && durable.voting.view == ballot.View && ballot.Sequence <= durable.voting.sequence+consensus.UnsyncedProposalCount
-		isDurable = isReserved || hasBlock && !durable.voting.isBefore(position)
+		isDurable = hasBlock && !durable.voting.isBefore(position)
 	case wire.Phase_PHASE_COMMIT:
 		isDurable = !durable.lock.isBefore(position)
 	default:

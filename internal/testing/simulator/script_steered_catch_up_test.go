@@ -1,0 +1,110 @@
+package simulator
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// Members 0 to 2 execute a barrier that 3 and 4 miss. Of those three, only 0 executes the next checkpoint, and
+// 1 installs it. So 3 and 4 find no checkpoint that f+1 members state, and need member 1's confirmations.
+func TestC1BlocksBeforeInstalledSnapshotStayConfirmed(t *testing.T) {
+	const installer, checkpointSequence = 1, 32
+	for _, restartCount := range []int{0, 2} {
+		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
+			options := DefaultOptions(7)
+			options.Liars, options.CheckpointIntervalBlocks = []int{5, 6}, checkpointSequence
+			s := startClusterWithOptions(t, options)
+			s.Kill(3)
+			s.Kill(4)
+			rotateKeys(t, s, 5)
+			forceSnapshotInstallation(t, s, installer, checkpointSequence)
+			require.Less(t, s.GetStatus(2).ExecutedSequence, uint64(checkpointSequence))
+			s.Kill(5)
+			s.Kill(6)
+			for range restartCount {
+				require.NoError(t, s.RunFor(time.Second))
+				s.Kill(installer)
+				s.Start(installer)
+			}
+			s.Start(3)
+			s.Start(4)
+			write := s.PutFromIdleClient(1)
+			require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C1 violated")
+			require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
+		})
+	}
+}
+
+// forceSnapshotInstallation has the liars commit the checkpoint's block only at member 0, and state it only to installer.
+func forceSnapshotInstallation(t *testing.T, s *Simulation, installer int, checkpointSequence uint64) {
+	t.Helper()
+	dropMessages(s, func(packet Packet) bool {
+		if !s.adversary.isLiar(packet.From) || s.adversary.isLiar(packet.To) {
+			return false
+		}
+		isLateCommit := packet.Message.GetCommit().GetBallot().GetSequence() >= checkpointSequence
+		return (isLateCommit && packet.To != 0) || isMessageKind(packet, "executed_answer", "log_response")
+	})
+	rewriteStatuses(s, s.options.Liars, func(to int, status *wire.Status) {
+		status.LogStartSequence = status.ExecutedSequence + 1
+		if to != installer {
+			status.Checkpoints = nil
+		}
+	})
+	waitUntil(t, s, func() bool { return hasNotice(s, installer, node.NoticeSnapshotInstalled, "C2") })
+}
+
+// One correct member has released the latest checkpoint and the other lacks it, so only the liar claims to serve it.
+func TestC8WithdrawnCheckpointLeadsToAnEarlierOne(t *testing.T) {
+	const releasing, liar, lagging = 1, 2, 3
+	for name, isDuplicated := range map[string]bool{"duplicate entry": true, "alternating entry": false} {
+		t.Run(name, func(t *testing.T) {
+			options := DefaultOptions(4)
+			options.Liars, options.MaxClockSkew = []int{liar}, 30*time.Second
+			s := startClusterWithOptions(t, options)
+			s.Kill(lagging)
+			rotateKeys(t, s, 0)
+			for s.GetStatus(0).CheckpointSequence < 2*options.CheckpointIntervalBlocks {
+				requireSavedPut(t, s, 0)
+			}
+			require.NoError(t, s.RunFor(100*time.Millisecond))
+			latestSequence, statusCount := s.GetStatus(0).CheckpointSequence, 0
+			earlierCheckpointTime := s.now + 500*time.Millisecond
+			dropMessages(s, func(packet Packet) bool {
+				return isMessageKind(packet, "log_response") || (packet.From == liar && isMessageKind(packet, "snapshot_response"))
+			})
+			for sender := range lagging {
+				rewriteStatuses(s, []int{sender}, func(to int, status *wire.Status) {
+					index := slices.IndexFunc(status.Checkpoints, func(entry *wire.Checkpoint) bool { return entry.Sequence >= latestSequence })
+					if to != lagging {
+						return
+					}
+					served, released := status.Checkpoints[index], status.Checkpoints[index].CloneVT()
+					released.IsReleased, status.Checkpoints = true, status.Checkpoints[:index]
+					if s.now < earlierCheckpointTime { // The lagging member must first have every status.
+						status.Checkpoints = nil
+					}
+					switch {
+					case sender == releasing:
+						status.Checkpoints = append(status.Checkpoints, released)
+					case sender == liar && isDuplicated:
+						status.Checkpoints = append(status.Checkpoints, released, served)
+					case sender == liar:
+						statusCount++
+						status.Checkpoints = append(status.Checkpoints, []*wire.Checkpoint{released, served}[statusCount%2])
+					}
+				})
+			}
+			s.Start(lagging)
+			hasInstalled := func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }
+			require.NoError(t, s.RunUntil(10*time.Second, hasInstalled), "C8 violated")
+		})
+	}
+}
