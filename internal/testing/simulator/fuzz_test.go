@@ -59,9 +59,12 @@ func runFuzzScript(t testing.TB, observe Filter, enterStep func(s *Simulation, s
 
 // removeProposedRequests returns a proposal of an empty block with the same header, which must be signed again.
 func removeProposedRequests(t testing.TB, proposal *wire.Proposal) *wire.PeerMessage {
-	block, err := operation.DecodeCommittedBlock(proposal.Block, wire.Digest{})
+	var block wire.Block
+	require.NoError(t, block.UnmarshalVT(proposal.Block))
+	block.Requests = nil
+	emptyBlock, err := operation.DecodeCommittedBlock(wire.Encode(&block), wire.Digest{})
 	require.NoError(t, err)
-	emptyBlock, vote := operation.NewBlock(block.BlockHeader, nil), proposal.Vote.CloneVT()
+	vote := proposal.Vote.CloneVT()
 	vote.Ballot.Digest = emptyBlock.Digest[:]
 	return wrapProposal(vote, emptyBlock)
 }
