@@ -42,3 +42,5 @@ Ordering, view changes, log time and signatures. [The main index](../README.md) 
 | [0902-signature-batches](0902-signature-batches.md) | Signatures in batches across hosts |
 | [1211-forwarding-digests](1211-forwarding-digests.md) | Forwarding digests, and requests that arrive at different times |
 | [1212-faults-on-four-sites](1212-faults-on-four-sites.md) | Single faults on four sites |
+| [1300-proposal-before-its-sync](1300-proposal-before-its-sync.md) | A write took effect after a read showed that it had not (`quorum-2`) |
+| [1301-padded-blocks](1301-padded-blocks.md) | One Byzantine primary halted the cluster with padded blocks (`quorum-3`) |

@@ -34,3 +34,4 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1040-scopes](1040-scopes.md) | A service with one grant could read a whole namespace |
 | [1121-new-data-keys-made-most-late-requests](1121-new-data-keys-made-most-late-requests.md) | New data keys made most of the late requests |
 | [1210-concurrent-installs](1210-concurrent-installs.md) | Concurrent installs of a data key |
+| [1323-data-key-without-wraps](1323-data-key-without-wraps.md) | A put was saved under a data key without a wrap |

@@ -26,3 +26,5 @@ Epochs, key rotation, suspension and changes of the member list. [The main index
 | [0871-epoch-chains-and-pruning](0871-epoch-chains-and-pruning.md) | Epoch chains in files, and pruning of epochs |
 | [0872-epoch-claims-second-attempt](0872-epoch-claims-second-attempt.md) | Epoch claims: the second attempt |
 | [0873-epoch-claims-as-vector-clocks](0873-epoch-claims-as-vector-clocks.md) | Epoch claims as vector clocks |
+| [1302-command-cancelled-by-a-peer](1302-command-cancelled-by-a-peer.md) | Two Byzantine members censored a suspension (`member-1`) |
+| [1305-quorum-of-the-previous-list](1305-quorum-of-the-previous-list.md) | The previous member list kept its quorum (`member-3`) |

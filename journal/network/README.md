@@ -17,3 +17,8 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [0481-handshake-that-a-proxy-lost](0481-handshake-that-a-proxy-lost.md) | Service resumed 10 s after a repair |
 | [0920-striped-links](0920-striped-links.md) | Striped links with parity |
 | [0952-dials-and-logs](0952-dials-and-logs.md) | Dials and logs that outlast their surroundings |
+| [1410-silent-gateway-connections](1410-silent-gateway-connections.md) | A host never closed a silent gateway connection |
+| [1411-dead-connections-fill-the-search](1411-dead-connections-fill-the-search.md) | Dead connections filled a host's search for gateways |
+| [1412-stall-behind-a-bulk-barrier](1412-stall-behind-a-bulk-barrier.md) | A link that lost stripes during a bulk transfer stayed open |
+| [1413-barrier-without-stripes](1413-barrier-without-stripes.md) | A closed link with an unreached barrier kept its slot |
+| [1414-attempts-of-a-reconnecting-gateway](1414-attempts-of-a-reconnecting-gateway.md) | A gateway gained a handshake with each new connection |

@@ -24,3 +24,5 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [0803-peer-votes-from-the-wal](0803-peer-votes-from-the-wal.md) | Peers recover each member's highest vote |
 | [0804-first-block-was-never-fetched](0804-first-block-was-never-fetched.md) | A replica never fetched the first block |
 | [0930-one-fetcher](0930-one-fetcher.md) | One fetcher |
+| [1303-withdrawn-checkpoint](1303-withdrawn-checkpoint.md) | Two Byzantine members kept a replica on one checkpoint (`quorum-4`) |
+| [1304-confirmations-after-a-snapshot](1304-confirmations-after-a-snapshot.md) | A snapshot made a replica forget the blocks that it had confirmed (`quorum-1`) |

@@ -49,3 +49,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [0955-failover-by-probes](0955-failover-by-probes.md) | Failover by probes |
 | [1122-fewer-packets-per-request](1122-fewer-packets-per-request.md) | Fewer packets per request |
 | [1000-one-request-path](1000-one-request-path.md) | One request path |
+| [1415-expiry-of-sent-writes](1415-expiry-of-sent-writes.md) | A sent write outlasted its two minutes |

@@ -7,3 +7,26 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1080-fencing-a-paused-rotator](1080-fencing-a-paused-rotator.md) | Making the late statement of a paused rotator harmless |
 | [1081-telling-vault-clients](1081-telling-vault-clients.md) | Telling Vault's clients of a change |
 | [1271-tokens-grants-and-administrators](1271-tokens-grants-and-administrators.md) | Fencing tokens, key grants and the order of rotations |
+| [1380-pending-password-after-a-deleted-url](1380-pending-password-after-a-deleted-url.md) | A deleted URL cost the administrator's only password |
+| [1381-refusals-of-pgbouncer](1381-refusals-of-pgbouncer.md) | PgBouncer's refusal was taken for an outage |
+| [1382-retries-locked-the-administrator](1382-retries-locked-the-administrator.md) | Retries locked the administrator's account |
+| [1383-rotate-published-the-administrator](1383-rotate-published-the-administrator.md) | `rotate` published the administrator's password |
+| [1384-password-in-the-host-name](1384-password-in-the-host-name.md) | Part of a password appeared as a host name |
+| [1385-revoked-password-from-a-restored-record](1385-revoked-password-from-a-restored-record.md) | A restored record revived a revoked password |
+| [1386-secondary-password-of-mysql](1386-secondary-password-of-mysql.md) | MySQL's secondary password outlasted a revocation |
+| [1387-rollback-ended-a-password-in-use](1387-rollback-ended-a-password-in-use.md) | A rollback of the key ended the password in use |
+| [1388-closed-connection-as-a-refusal](1388-closed-connection-as-a-refusal.md) | A closed connection counted as a refused password |
+| [1389-other-fields-of-a-rotated-key](1389-other-fields-of-a-rotated-key.md) | A rotation removed the other fields of a key |
+| [1390-unknown-value-at-the-first-rotation](1390-unknown-value-at-the-first-rotation.md) | An unknown value did not protect the password in use |
+| [1391-config-rewrite-with-an-include](1391-config-rewrite-with-an-include.md) | `CONFIG REWRITE` left Redis unable to start |
+| [1392-wrong-database-of-an-administrator](1392-wrong-database-of-an-administrator.md) | A wrong `database` left the administrator's URL invalid |
+| [1393-quota-refused-the-publication](1393-quota-refused-the-publication.md) | A full quota refused the administrator's new URL |
+| [1394-revocation-during-a-lock](1394-revocation-during-a-lock.md) | An interrupted revocation was forgotten |
+| [1395-published-value-expired](1395-published-value-expired.md) | A published value expired before its rotation |
+| [1396-login-test-of-a-program](1396-login-test-of-a-program.md) | A program's published password was never tested |
+| [1397-password-history-of-mysql](1397-password-history-of-mysql.md) | MySQL's password history stopped rotations for good |
+| [1398-redis-fence-without-a-write](1398-redis-fence-without-a-write.md) | The Redis fence needed a write |
+| [1399-admin-option-of-two-administrators](1399-admin-option-of-two-administrators.md) | Two PostgreSQL administrators rotated only once |
+| [1400-timeout-ran-in-the-queue](1400-timeout-ran-in-the-queue.md) | Attempts spent their timeout in a queue |
+| [1401-plaintext-to-mysql](1401-plaintext-to-mysql.md) | MySQL could receive a password in plaintext |
+| [1402-lagging-read-replica](1402-lagging-read-replica.md) | A lagging read replica refuses a new password (open) |

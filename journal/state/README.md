@@ -28,3 +28,8 @@ Execution, quotas, expiry and rules revisions. [The main index](../README.md) li
 | [0800-integer-rules-revision](0800-integer-rules-revision.md) | The rules revision is an integer with named features |
 | [0861-a-bound-on-revocations](0861-a-bound-on-revocations.md) | Revocations grew the state without a bound |
 | [1243-later-fields-in-earlier-blocks](1243-later-fields-in-earlier-blocks.md) | An earlier block is decoded with its release's fields |
+| [1320-rules-revision-4](1320-rules-revision-4.md) | Rules revision 4, and the clusters that start under it |
+| [1321-uncharged-tombstones](1321-uncharged-tombstones.md) | Tombstones counted toward no quota |
+| [1322-uncharged-outcomes](1322-uncharged-outcomes.md) | Outcomes of refused writes count toward no quota |
+| [1324-copies-pruned-at-the-limit](1324-copies-pruned-at-the-limit.md) | A grant or a rollback pruned a version at the limit |
+| [1325-default-expiry-of-deleted-versions](1325-default-expiry-of-deleted-versions.md) | A rollback revived a value after its default expiry |

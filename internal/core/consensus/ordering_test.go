@@ -205,13 +205,15 @@ func TestM2ReplicaVotesOnlyForBarrierUntilQuorumHasExecutedIt(t *testing.T) {
 
 	executed := &wire.Status{Epoch: f.epoch.Number, ExecutedSequence: barrier.Sequence}
 	f.sendStatus(executed, 0, 1, 2)
-	require.False(t, f.core.CanStartNextEpoch(f.epoch.MemberList, false), "M2 violated: q-1 members have executed the barrier")
+	require.False(t, f.core.CanStartNextEpoch(f.epoch.MemberList, false),
+		"M2 violated: q-1 members have executed the barrier")
 	f.sendStatus(executed, 3)
 	require.True(t, f.core.CanStartNextEpoch(f.epoch.MemberList, false))
 
 	started := &wire.Status{Epoch: f.epoch.Number + 1}
 	f.sendStatus(started, 0, 1)
-	require.False(t, f.core.CanStartNextEpoch(f.epoch.MemberList, false), "M2 violated: only f members state a later epoch")
+	require.False(t, f.core.CanStartNextEpoch(f.epoch.MemberList, false),
+		"M2 violated: only f members state a later epoch")
 	f.sendStatus(started, 2)
 	require.True(t, f.core.CanStartNextEpoch(f.epoch.MemberList, false))
 }

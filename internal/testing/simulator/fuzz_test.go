@@ -85,7 +85,8 @@ func FuzzRunningCluster(fuzz *testing.F) {
 			frames[step][kind] = wire.Encode(removeProposedRequests(fuzz, proposal))
 			kind, step = "earlier_proposal", step+1
 		}
-		if step < fuzzStepCount && frames[step][kind] == nil && (packet.From == fuzzLiar || getOwnVote(packet.Message) == nil) {
+		canLiarSend := packet.From == fuzzLiar || getOwnVote(packet.Message) == nil
+		if step < fuzzStepCount && frames[step][kind] == nil && canLiarSend {
 			frames[step][kind] = wire.Encode(packet.Message)
 		}
 		return true

@@ -42,7 +42,8 @@ func TestC1BlocksBeforeInstalledSnapshotStayConfirmed(t *testing.T) {
 	}
 }
 
-// forceSnapshotInstallation has the liars commit the checkpoint's block only at member 0, and state it only to installer.
+// forceSnapshotInstallation has the liars commit the checkpoint's block only at member 0, and state it
+// only to installer.
 func forceSnapshotInstallation(t *testing.T, s *Simulation, installer int, checkpointSequence uint64) {
 	t.Helper()
 	dropMessages(s, func(packet Packet) bool {
@@ -82,7 +83,9 @@ func TestC8WithdrawnCheckpointLeadsToAnEarlierOne(t *testing.T) {
 			})
 			for sender := range lagging {
 				rewriteStatuses(s, []int{sender}, func(to int, status *wire.Status) {
-					index := slices.IndexFunc(status.Checkpoints, func(entry *wire.Checkpoint) bool { return entry.Sequence >= latestSequence })
+					index := slices.IndexFunc(status.Checkpoints, func(entry *wire.Checkpoint) bool {
+						return entry.Sequence >= latestSequence
+					})
 					if to != lagging {
 						return
 					}
