@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// writeExpiry ends each write that was sent at its Deadline plus OutcomeTimeout, whether it is in a frame or queued again.
+// writeExpiry ends each sent write at its Deadline plus OutcomeTimeout, whether it is in a frame or queued again.
 type writeExpiry struct {
 	// writes are those that were sent and are not done.
 	writes []*Write

@@ -135,8 +135,8 @@ func (r *Router) endUnreachableRoutes(g *gateway, cause error) {
 	}
 }
 
-// allowNewAttempts takes the members that g reaches again, by a new link or connection. Their channels may otherwise wait
-// for dials and handshakes of silent gateways. A Byzantine gateway gains one attempt per minConnectionLifetime.
+// allowNewAttempts takes the members that g reaches again, by a new link or connection. Their channels may otherwise
+// wait for dials and handshakes of silent gateways. A Byzantine gateway gains one attempt per minConnectionLifetime.
 func (r *Router) allowNewAttempts(g *gateway, regained quorum.MemberSet) {
 	for _, c := range r.channels {
 		if p := c.findPath(g); p != nil && regained.Has(c.member) {

@@ -7,8 +7,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 )
 
-// A connection that has delivered no byte for pingDelay while a reply was awaited gets a ping, and is closed if it stays
-// silent for pingTimeout. TCP needs minutes for that. The gateway itself answers, so slow replicas close no connection.
+// A connection that has delivered no byte for pingDelay while a reply was awaited gets a ping, and is closed if it
+// stays silent for pingTimeout. The gateway itself answers, so slow replicas close no connection.
 const (
 	// pingDelay is the time of one fragment at the slowest supported rate, so a running transfer needs no ping.
 	pingDelay   = 2 * time.Second

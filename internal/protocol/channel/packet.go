@@ -59,7 +59,8 @@ func QueueHandshake(sink Sink, address uint64, sent []byte) {
 	}
 }
 
-// PingAddress belongs to no route, because serials start at 1. A gateway answers a ClosePacket for it with a ReachablePacket.
+// PingAddress belongs to no route, because serials start at 1. A gateway answers a ClosePacket for it with a
+// ReachablePacket.
 const PingAddress = 0
 
 // BuildHostAddress returns the address of a host's route to member. Each route has a new serial.
