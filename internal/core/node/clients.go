@@ -14,7 +14,7 @@ import (
 
 // Errors of Node.Read.
 var (
-	// ErrNotServing reports a replica that is starting, recovering or without a signing key.
+	// ErrNotServing reports a replica that is starting, recovering, replacing its state or without a signing key.
 	ErrNotServing = errors.New("the replica does not answer now")
 	// ErrReadHeld reports a read to retry after Effects.HasReadStateChanged: the replica is between
 	// epochs (M2), has not executed the requested sequence number (R5), or is repairing a record (C7).
@@ -36,18 +36,16 @@ func (n *Node) ReadCached(reader *membership.Identity, query *wire.Query, sequen
 }
 
 func (n *Node) answerQuery(reader *membership.Identity, query *wire.Query, sequence uint64, options state.ReadOptions) (*wire.ReadAnswer, error) {
-	serving := n.serving.Load()
+	phase, serving := n.replacement.Load(), n.serving.Load()
 	if serving.ActiveKey == nil {
 		return nil, ErrNotServing
 	}
 	answer, err := n.machine.AnswerQuery(reader, query, sequence, options)
 	switch {
-	case errors.Is(err, mvcc.ErrNotExecuted), errors.Is(err, mvcc.ErrCorrupt):
+	case n.hasStateRegressedSince(phase), errors.Is(err, mvcc.ErrNotExecuted), errors.Is(err, mvcc.ErrCorrupt):
 		return nil, ErrReadHeld
 	case err != nil:
 		return nil, err
-	case sequence == mvcc.Latest && answer.ExecutedSequence < n.minReadSequence.Load():
-		return nil, ErrReadHeld
 	case answer.Epoch.Number != serving.Epoch.Number || !serving.IsMemberListConfirmed:
 		return nil, ErrReadHeld
 	}
@@ -62,15 +60,27 @@ func (n *Node) answerQuery(reader *membership.Identity, query *wire.Query, seque
 	return &reply.ReadAnswer, nil
 }
 
-// GetExecutedSequence returns the highest sequence number that Read accepts. It is safe for concurrent use.
-func (n *Node) GetExecutedSequence() uint64 { return n.machine.GetExecutedSequence() }
+// GetExecutedSequence returns the highest sequence number that the replica has executed. It never decreases, because it
+// is the floor of a frame (R5). It is safe for concurrent use.
+func (n *Node) GetExecutedSequence() uint64 {
+	sequence := n.machine.GetExecutedSequence()
+	if phase := n.replacement.Load(); phase != nil {
+		return max(sequence, phase.confirmedHead.Sequence)
+	}
+	return sequence
+}
 
 // VerifyChain verifies a session's certificate chain. It is safe for concurrent use.
 func (n *Node) VerifyChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error) {
 	if serving := n.serving.Load(); serving.Members.Version > serving.Epoch.Version {
 		return serving.Members.VerifyChain(chain, now, roles...)
 	}
-	return n.machine.VerifyChain(chain, now, roles...)
+	phase := n.replacement.Load()
+	identity, err := n.machine.VerifyChain(chain, now, roles...)
+	if n.hasStateRegressedSince(phase) {
+		return n.replacement.Load().confirmedHead.Epoch.VerifyChain(chain, now, roles...)
+	}
+	return identity, err
 }
 
 // Admission is the verdict on one request. Request is set if it is authentic, and the event may be
@@ -93,7 +103,11 @@ func (n *Node) AdmitRequest(encoded []byte, now time.Time) Admission {
 	}
 	request := parsed.Request
 	admission := Admission{RequestReceived: RequestReceived{Request: request}}
+	phase := n.replacement.Load()
 	admission.signer, admission.Err = n.machine.AdmitRequest(request, now)
+	if n.hasStateRegressedSince(phase) {
+		return Admission{Err: ErrNotServing}
+	}
 	admission.Signer = admission.signer
 	if err := parsed.VerifySignatures(n.verifier); err != nil {
 		return Admission{Err: err}

@@ -109,8 +109,8 @@ type Node struct {
 
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache
-	// minReadSequence is what the replica had executed when it last replaced a damaged state (C7).
-	minReadSequence atomic.Uint64
+	// replacement is nil until the replica first replaces a damaged state (C7).
+	replacement atomic.Pointer[replacementPhase]
 }
 
 // HandleEvent takes one input. The caller calls TakeEffects after one or more events.
@@ -150,7 +150,7 @@ func (n *Node) advance() {
 		return
 	}
 	n.expireBindings()
-	if n.core.CanStartNextEpoch(n.execution.head.Epoch.MemberList, n.recovery.isRecovering) {
+	if !n.isStateRegressed() && n.core.CanStartNextEpoch(n.execution.head.Epoch.MemberList, n.recovery.isRecovering) {
 		n.core.StartEpoch(n.execution.head.Epoch)
 		n.adoptEpoch()
 	}

@@ -27,6 +27,8 @@ type peer struct {
 	binding         *membership.Binding
 	lapseCause      error
 	lapseReportTime time.Time
+	// uncheckedBinding has arrived during a replacement of the state, and takes effect after it (C7).
+	uncheckedBinding *membership.Binding
 	// renewalTime is when the member's report last made this replica renew its own binding.
 	renewalTime time.Time
 
@@ -79,11 +81,16 @@ func (e PeerBound) applyTo(n *Node) {
 	if !n.isPeer(e.Member) {
 		return
 	}
+	n.peers[e.Member].uncheckedBinding = nil
 	if e.IsNewConnection {
 		n.unbindPeer(e.Member, errNotBound, false)
 	}
 	if e.Binding.Member != e.Member {
 		n.unbindPeer(e.Member, fmt.Errorf("the binding is that of member %d", e.Binding.Member), false)
+		return
+	}
+	if n.isStateRegressed() {
+		n.peers[e.Member].uncheckedBinding = e.Binding
 		return
 	}
 	n.expireBindings() // Statements under an expired binding do not pass to its successor.
@@ -94,6 +101,7 @@ func (e PeerBound) applyTo(n *Node) {
 
 func (e PeerDisconnected) applyTo(n *Node) {
 	if n.isPeer(e.Member) {
+		n.peers[e.Member].uncheckedBinding = nil
 		n.unbindPeer(e.Member, errNotBound, true)
 	}
 }
@@ -132,6 +140,9 @@ func (n *Node) recheckBindings() {
 	for member := range n.peers {
 		if n.peers[member].binding != nil {
 			n.checkBinding(member)
+		}
+		if binding := n.peers[member].uncheckedBinding; binding != nil {
+			PeerBound{Member: member, Binding: binding}.applyTo(n)
 		}
 	}
 }

@@ -61,13 +61,12 @@ func findMinStateSequence(config Config) (minSequence uint64) {
 	return minSequence
 }
 
-// checkStateReachesLog returns mvcc.ErrCorrupt for an empty store beside a WAL that does not start at genesis.
+// checkStateReachesLog returns mvcc.ErrCorrupt for a state that is older than the WAL requires. A store that has lost
+// its newest files looks like an intact one with an earlier checkpoint.
 func checkStateReachesLog(config Config, stateSequence uint64) error {
-	if stateSequence != 0 {
-		return nil
-	}
-	if minSequence := findMinStateSequence(config); minSequence != 0 {
-		return fmt.Errorf("%w: the state is empty, and the WAL starts after block %d", mvcc.ErrCorrupt, minSequence)
+	if minSequence := findMinStateSequence(config); stateSequence < minSequence {
+		return fmt.Errorf("%w: the state is at block %d, and the WAL starts after block %d",
+			mvcc.ErrCorrupt, stateSequence, minSequence)
 	}
 	return nil
 }

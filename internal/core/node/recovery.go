@@ -178,7 +178,7 @@ func (n *Node) updateVoting() {
 	serving.IsMemberListConfirmed, serving.LogFreshness = n.confirmedListVersion >= serving.Members.Version, &n.freshness
 	var signer signature.Signer
 	if key := n.findVotingKey(); key != nil && n.isUpToDate() && !n.isAwaitingReplacement() {
-		if signer = key.GetMemberSigner(); !n.core.IsBehindRestoredLock() {
+		if signer = key.GetMemberSigner(); !n.core.IsBehindRestoredLock() && !n.isStateRegressed() {
 			serving.ActiveKey = cmp.Or(findKey(n.keys.recertified, key.Signer.GetPublicKey()), key)
 		}
 	}

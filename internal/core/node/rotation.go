@@ -26,6 +26,8 @@ type keyring struct {
 	keys                []SigningKey
 	isRotationRequested bool
 	memberStates        []*wire.MemberState
+	// installedCount is the number of the member's keys in the latest epoch. A revocation lowers it.
+	installedCount int
 
 	// recertified holds the key of the latest KeyRecertified, if any.
 	recertified []SigningKey
@@ -57,10 +59,10 @@ func containsKey(publicKeys [][]byte, publicKey []byte) bool {
 func (e KeysCreated) applyTo(n *Node) {
 	n.keys.keys = append(n.keys.keys, e.Active, e.Standby)
 	n.keys.isAwaitingKeys = false
+	n.discardUnsubmittedKeys()
 	if pending := n.keys.pending; pending == nil || e.Active.NotAfter.Before(pending.Active.NotAfter) {
 		n.keys.pending, n.keys.submitTime = &e, time.Time{}
 	}
-	n.eraseKeys(func(key SigningKey) bool { return findKey(n.keys.unsubmitted, key.Signer.GetPublicKey()) != nil })
 	n.keys.unsubmitted = []SigningKey{e.Active, e.Standby}
 	if n.recovery.isRecovering {
 		n.recovery.freshKeys = append(n.recovery.freshKeys, e.Active, e.Standby)
@@ -79,13 +81,19 @@ func (n *Node) loadRotationRequest() {
 	if err != nil {
 		n.fail(err)
 	}
-	if isRequested && !n.keys.isRotationRequested {
-		n.keys.pending = nil // The request may come from the revocation of their CA.
+	// The pending pair may have leaked with a revoked key, and a request may come from the revocation of its CA.
+	installedCount := countInstalledKeys(n.execution.head.Epoch.GetMemberKeys(n.self))
+	if installedCount < n.keys.installedCount || (isRequested && !n.keys.isRotationRequested) {
+		n.keys.pending = nil
 	}
-	n.keys.isRotationRequested = isRequested
+	n.keys.isRotationRequested, n.keys.installedCount = isRequested, installedCount
 	if n.keys.memberStates, err = n.machine.GetMemberStates(); err != nil {
 		n.fail(err)
 	}
+}
+
+func countInstalledKeys(keys *wire.MemberKeys) int {
+	return min(1, len(keys.ActiveKey)) + min(1, len(keys.StandbyKey))
 }
 
 // isKeyOld uses log time, so a replica that is cut off generates no keys that it cannot install.
@@ -130,7 +138,8 @@ func (n *Node) needsNewKeys() (isNeeded bool, futureKey *SigningKey) {
 		return false, nil
 	}
 	activeKey := findKey(n.keys.keys, own.ActiveKey)
-	isDue := n.serving.Load().ActiveKey == nil || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey)
+	lacksUsableKey := activeKey == nil || n.isAwaitingReplacement()
+	isDue := lacksUsableKey || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey)
 	if !isDue && !n.hasBegun(activeKey, n.clock.GetWallTime().UnixNano()) {
 		isDue, futureKey = true, activeKey
 	}
@@ -142,6 +151,9 @@ func (n *Node) rotateKeys() {
 	keys := &n.keys
 	isNeeded, futureKey := n.needsNewKeys()
 	if !isNeeded {
+		if n.serving.Load().ActiveKey != nil && n.getEpoch().Number == n.execution.head.Epoch.Number {
+			n.discardUnsubmittedKeys()
+		}
 		return
 	}
 	generation := n.getEpoch().GetMemberKeys(n.self).Generation
@@ -170,6 +182,20 @@ func (n *Node) rotateKeys() {
 		}
 		n.effects.KeyRequest = &KeyRequest{Generation: generation + 1, EpochClaim: n.getEpoch().BuildClaim()}
 	}
+}
+
+// discardUnsubmittedKeys erases a pair whose need has ended, because a thief of the disk could install it.
+func (n *Node) discardUnsubmittedKeys() {
+	keys := &n.keys
+	if keys.unsubmitted == nil {
+		return
+	}
+	isUnsubmitted := func(key SigningKey) bool { return findKey(keys.unsubmitted, key.Signer.GetPublicKey()) != nil }
+	if keys.pending != nil && isUnsubmitted(keys.pending.Active) {
+		keys.pending = nil
+	}
+	n.eraseKeys(isUnsubmitted)
+	keys.unsubmitted = nil
 }
 
 // hasVotingQuorum reports whether the others can order a recovering replica's keys without it. If not, its

@@ -61,6 +61,7 @@ func (n *Node) startInstallation() {
 func (n *Node) finishInstallation(snapshot *mvcc.Snapshot, head state.Head, blockEpoch *membership.Epoch) {
 	detail := fmt.Sprintf("sequence=%d digest=%s", snapshot.Sequence, snapshot.Digest)
 	if n.isReplacingState() {
+		n.replacement.Store(&replacementPhase{confirmedHead: n.execution.head})
 		n.outbox.Notify(NoticeStateRepaired, n.self, "C7", detail)
 	}
 	isBarrier := head.Epoch.Number != head.BlockEpoch

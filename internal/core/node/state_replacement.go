@@ -9,6 +9,23 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// replacementPhase is immutable. Another one is published when a checkpoint starts to replace the machine's state, and
+// when the machine has again executed every block. In between, the machine lacks writes and revocations that this
+// replica has confirmed, so nothing that is read from it may have an effect (C7).
+type replacementPhase struct {
+	// confirmedHead is what the replica had executed before the replacement.
+	confirmedHead state.Head
+	isRegressed   bool
+}
+
+func (n *Node) isStateRegressed() bool { return n.hasStateRegressedSince(n.replacement.Load()) }
+
+// hasStateRegressedSince reports whether a result from the machine must be discarded. The caller has loaded phase before
+// it used the machine, because a whole replacement can fall between two steps of another goroutine.
+func (n *Node) hasStateRegressedSince(phase *replacementPhase) bool {
+	return n.replacement.Load() != phase || (phase != nil && phase.isRegressed)
+}
+
 // mustReplaceState reports damage that the peers' values have not repaired, as when they have overwritten them. One of
 // their checkpoints then replaces the state, even if it is not ahead of the committed log (C7).
 func (n *Node) mustReplaceState() bool {
@@ -48,8 +65,8 @@ func (n *Node) replaceDamagedState() {
 	}
 	isIdle := n.execution.jobStartTime.IsZero() && !n.checkpoints.isPersisting
 	if isIdle && n.execution.releasedSequence >= min(committedSequence, transfer.Sequence) {
-		// A client may hold this replica's confirmation of any executed block, so no answer may come from before it.
-		n.minReadSequence.Store(n.execution.head.Sequence)
+		n.replacement.Store(&replacementPhase{confirmedHead: n.execution.head, isRegressed: true})
+		n.updateVoting()
 		n.startInstallation()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -79,6 +80,8 @@ type machine struct {
 	isStarting bool
 	// mustVerifyState is that of the next node.Config.
 	mustVerifyState bool
+	// wrapStore, if not nil, lets a script observe the next node's use of its state store.
+	wrapStore func(store mvcc.Store) mvcc.Store
 	// downlinkBytesPerSecond, if not zero, replaces Options.LinkBytesPerSecond for what this machine receives.
 	downlinkBytesPerSecond int
 }

@@ -76,6 +76,9 @@ func (s *Simulation) openProcess(target *machine) {
 		Scrub:          s.options.Scrub,
 	}
 	config.MustVerifyState, target.mustVerifyState = target.mustVerifyState, false
+	if target.wrapStore != nil {
+		config.Store = target.wrapStore(config.Store)
+	}
 	if target.company.hasSilentIssuer {
 		config.IssuerPosition, config.IsIssuerPositionIncomplete = node.Position{}, true
 	}

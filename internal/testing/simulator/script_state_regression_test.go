@@ -1,0 +1,154 @@
+package simulator
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// interruptedStore calls interrupt once, when key is first read from an installed checkpoint.
+type interruptedStore struct {
+	mvcc.Store
+	key         string
+	interrupt   func()
+	isInstalled bool
+}
+
+type interruptedSnapshot struct {
+	mvcc.StoreSnapshot
+	store *interruptedStore
+}
+
+func (s *interruptedStore) InstallRanges(ids []wire.Digest) error {
+	s.isInstalled = true
+	return s.Store.InstallRanges(ids)
+}
+
+func (s *interruptedStore) OpenSnapshot() (mvcc.StoreSnapshot, error) {
+	snapshot, err := s.Store.OpenSnapshot()
+	return interruptedSnapshot{StoreSnapshot: snapshot, store: s}, err
+}
+
+func (s *interruptedStore) observeRead(key []byte) {
+	if interrupt := s.interrupt; interrupt != nil && s.isInstalled && bytes.Contains(key, []byte(s.key)) {
+		s.interrupt = nil
+		interrupt()
+	}
+}
+
+func (s interruptedSnapshot) Get(key []byte) ([]byte, error) {
+	s.store.observeRead(key)
+	return s.StoreSnapshot.Get(key)
+}
+
+func (s interruptedSnapshot) AppendValue(buffer, key []byte) ([]byte, error) {
+	s.store.observeRead(key)
+	return s.StoreSnapshot.AppendValue(buffer, key)
+}
+
+// prepareReplacement returns a cluster whose checkpoint has version 1 of key 1. The caller writes that key again.
+// runDuringReplacement then runs step while members have installed the checkpoint, and have not repeated that write.
+func prepareReplacement(t *testing.T, members ...int) (s *Simulation, runDuringReplacement func(step func())) {
+	options := DefaultOptions(7)
+	options.Scrub, options.CheckpointIntervalBlocks = fastScrub, 128
+	s = startClusterWithOptions(t, options)
+	requireSavedPut(t, s, 1)
+	var runStep func()
+	interruptedCount, isDone := 0, false
+	// The simulation continues inside each interrupted job, as the other goroutines of a replica do.
+	interrupt := func() {
+		if interruptedCount++; interruptedCount == len(members) {
+			runStep()
+			isDone = true
+		}
+		waitUntil(t, s, func() bool { return isDone })
+	}
+	for _, member := range members {
+		s.machines[member].wrapStore = func(store mvcc.Store) mvcc.Store {
+			return &interruptedStore{Store: store, key: keyNames[1], interrupt: interrupt}
+		}
+		s.Kill(member)
+		s.Start(member)
+	}
+	writeUntilCheckpoint(t, s, 0)
+	require.NoError(t, s.RunFor(200*time.Millisecond))
+	return s, func(step func()) {
+		runStep = step
+		dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "repair_request") })
+		for _, member := range members {
+			s.machines[member].disk.store.DamageValue([]byte("dh"))
+		}
+		waitUntil(t, s, func() bool { return isDone })
+	}
+}
+
+func TestReplacingReplicaAdmitsNoRequestOrRevokedBinding(t *testing.T) {
+	s, runDuringReplacement := prepareReplacement(t, 4)
+	requireSavedPut(t, s, 1)
+	request := s.GetCommittedBlock(s.GetCommittedSequence()).Requests[0]
+	revoked := s.machines[3].process.binding
+	s.Kill(3)
+	waitForCode(t, s, s.revokeCertificate(s.companies[3], revoked.Channel), wire.Code_CODE_OK)
+	require.NoError(t, s.RunFor(50*time.Millisecond))
+	replacing, confirmedSequence := s.machines[4].process, s.GetStatus(4).ExecutedSequence
+	runDuringReplacement(func() {
+		replacing.handleEvent(node.PeerBound{Member: 3, Binding: revoked, IsNewConnection: true})
+		require.False(t, s.GetStatus(4).Peers[3].IsBound)
+		require.ErrorIs(t, replacing.node.AdmitRequest(request.Encoded, s.GetTime()).Err, node.ErrNotServing)
+		require.GreaterOrEqual(t, replacing.node.GetExecutedSequence(), confirmedSequence)
+	})
+	waitUntil(t, s, func() bool { return hasNotice(s, 4, node.NoticeSnapshotInstalled, "C2") })
+	require.False(t, s.GetStatus(4).Peers[3].IsBound)
+	requireRepairWithoutRecovery(t, s)
+}
+
+func TestReplicasWithEarlierCheckpointKeepTheirVotes(t *testing.T) {
+	s := startClusterWithCheckpoint(t, fastScrub)
+	earlierStore := s.machines[0].disk.store.Clone()
+	for range 3 { // The WAL loses the blocks after that checkpoint.
+		writeUntilCheckpoint(t, s, 0)
+	}
+	for member := range 3 {
+		s.Kill(member)
+		s.machines[member].disk.store = earlierStore.Clone()
+		s.Start(member)
+	}
+	requireRepairWithoutRecovery(t, s)
+}
+
+func TestReplicaBehindRestoredLockRequestsNoKeys(t *testing.T) {
+	s := startCluster(t, 4)
+	_, allowCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
+	s.Put(0)
+	require.NoError(t, s.RunFor(50*time.Millisecond))
+	for member := range 4 {
+		s.Kill(member)
+		s.Start(member)
+	}
+	require.NoError(t, s.RunFor(time.Second))
+	for member, restarted := range s.machines {
+		require.False(t, s.GetStatus(member).IsVoting)
+		require.Len(t, restarted.disk.keys, 2)
+	}
+	allowCommits()
+	require.NoError(t, s.Converge())
+}
+
+func TestKeysOfAbandonedRecoveryAreErased(t *testing.T) {
+	s := startCluster(t, 4)
+	s.Kill(2) // The recovery lacks a quorum.
+	s.Kill(3)
+	repairIssuer := s.SilenceIssuer(3)
+	s.Start(3)
+	waitUntil(t, s, func() bool { return len(s.machines[3].disk.keys) == 4 })
+	repairIssuer()
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	require.Len(t, s.machines[3].disk.keys, 2)
+}
