@@ -15,8 +15,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// MaxReceiptFileBytes bounds a receipt file, which holds the whole request.
-const MaxReceiptFileBytes = 2 * wire.MaxRequestBytes
+// MaxReceiptFileBytes bounds a receipt file. It holds the whole request, and the epoch, member list and certificates
+// that arrive in one reply. The factor covers base64, indentation, the proof and the signatures.
+const MaxReceiptFileBytes = 2 * (wire.MaxRequestBytes + wire.MaxReplicaMessageBytes)
 
 // Receipt holds a quorum's signatures on the outcome of one request. It is immutable.
 type Receipt struct {

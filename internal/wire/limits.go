@@ -51,6 +51,18 @@ const (
 	MaxPeerMessageBytes = 48 << 20
 )
 
+// Limits of an epoch record.
+const (
+	// MaxListedRevocationCount bounds the fingerprints in one AwaitedKey. It is part of the replicated rules.
+	MaxListedRevocationCount = 256
+	// MaxEpochBytes bounds an encoded Epoch. In the longest, every member awaits a key (M7).
+	MaxEpochBytes = maxEpochHeaderBytes + MaxMemberCount*maxMemberKeysBytes
+
+	maxEpochHeaderBytes = 1 << 10
+	// maxMemberKeysBytes counts each fingerprint with its tag and length, and 128 bytes for the other fields.
+	maxMemberKeysBytes = MaxListedRevocationCount*(2+len(Digest{})) + 128
+)
+
 // Limits of a client connection.
 const (
 	// MaxClientMessageBytes bounds an encoded ClientMessage.

@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxEpochBytes is three times the size of an epoch record with wire.MaxMemberCount members.
-	maxEpochBytes = 16 << 10
 	// maxReplyBytes exceeds the longest write reply by half, and is five times that of a full frame's statements.
 	maxReplyBytes         = 64 << 10
 	maxRefusalDetailBytes = 512
@@ -59,8 +57,8 @@ func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMes
 	case *wire.ReplicaMessage_NextBinding:
 		return h.handleBinding(l, body.NextBinding)
 	case *wire.ReplicaMessage_Epoch:
-		if len(body.Epoch) > maxEpochBytes {
-			return fmt.Errorf("%w: %d bytes, limit %d", membership.ErrInvalidEpoch, len(body.Epoch), maxEpochBytes)
+		if len(body.Epoch) > wire.MaxEpochBytes {
+			return fmt.Errorf("%w: %d bytes, limit %d", membership.ErrInvalidEpoch, len(body.Epoch), wire.MaxEpochBytes)
 		}
 		copy(conn.epochs[1:], conn.epochs[:])
 		conn.epochs[0], _ = h.DecodeEpoch(body.Epoch) // Replies that name a nil record do not count (R3).
