@@ -81,12 +81,18 @@ test-peers: install-peers
 	PATH="$(PEER_DIRECTORY)/vault/bin:$$PATH" NODE_PATH="$(PEER_DIRECTORY)/node_modules" HVAC_PYTHON="$(HVAC_PYTHON)" \
 		go -C comparisons test ./...
 
-# Needs jq, the programs of these servers, and as root setpriv. The tests start their own servers. `mysql` is a further choice.
-DATABASE_SERVERS ?= postgresql,mariadb,redis
+# Needs jq, micromamba, Debian's servers and PgBouncer, and as root setpriv. The tests start their own servers.
+# The current PostgreSQL runs as another user, who may be unable to read the work tree, so its directory is temporary.
+DATABASE_SERVERS ?= postgresql,mariadb,mysql,redis
 DATABASE_TEST = PATH="$$PATH:$(lastword /usr/bin $(wildcard /usr/lib/postgresql/*/bin)):/usr/sbin" go test -count=1 ./internal/testing/endtoend/databases
 .PHONY: test-databases bench-rotator
 test-databases:
-	$(DATABASE_TEST) -skip TestCommandEngine -servers $(DATABASE_SERVERS)
+	set -e; directory=$$(mktemp -d); trap 'rm -rf "$$directory"' EXIT; chmod a+rx "$$directory"; \
+	micromamba create --yes --quiet --prefix "$$directory/mysql" --override-channels --channel conda-forge mysql-server=9.6.0; \
+	micromamba create --yes --quiet --prefix "$$directory/postgresql" --override-channels --channel conda-forge postgresql=18.6; \
+	mkdir "$$directory/bin"; ln -s "$$directory/mysql/bin/mysqld" "$$directory/bin/"; export PATH="$$directory/bin:$$PATH"; \
+	$(DATABASE_TEST) -skip TestCommandEngine -servers $(DATABASE_SERVERS) \
+		-pgbouncer pgbouncer -current-postgresql "$$directory/postgresql"
 bench-rotator:
 	$(DATABASE_TEST) -timeout 1h -run '^$$' -bench RotateAll -benchtime 3x
 

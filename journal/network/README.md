@@ -22,3 +22,4 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1412-stall-behind-a-bulk-barrier](1412-stall-behind-a-bulk-barrier.md) | A link that lost stripes during a bulk transfer stayed open |
 | [1413-barrier-without-stripes](1413-barrier-without-stripes.md) | A closed link with an unreached barrier kept its slot |
 | [1414-attempts-of-a-reconnecting-gateway](1414-attempts-of-a-reconnecting-gateway.md) | A gateway gained a handshake with each new connection |
+| [1416-copies-on-slow-links](1416-copies-on-slow-links.md) | Open: a very slow link carries too many copies of a large value |

@@ -27,3 +27,4 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [1020-admission-of-new-hosts](1020-admission-of-new-hosts.md) | Admission of logins and new hosts |
 | [1221-floods-and-surges-through-gateways](1221-floods-and-surges-through-gateways.md) | Unanswered packets, and a surge from 1,000 hosts |
 | [1242-stalled-replica-pauses-no-connection](1242-stalled-replica-pauses-no-connection.md) | A replica without peer links did not answer status requests |
+| [1418-refusals-after-an-outage](1418-refusals-after-an-outage.md) | Open: the backlog of an outage is refused as an overload |

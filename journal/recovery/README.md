@@ -26,3 +26,7 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [0930-one-fetcher](0930-one-fetcher.md) | One fetcher |
 | [1303-withdrawn-checkpoint](1303-withdrawn-checkpoint.md) | Two Byzantine members kept a replica on one checkpoint (`quorum-4`) |
 | [1304-confirmations-after-a-snapshot](1304-confirmations-after-a-snapshot.md) | A snapshot made a replica forget the blocks that it had confirmed (`quorum-1`) |
+| [1350-reads-from-a-replaced-state](1350-reads-from-a-replaced-state.md) | Reads from a replaced state |
+| [1351-lost-newest-index-file](1351-lost-newest-index-file.md) | A lost newest index file |
+| [1352-unneeded-keys-after-a-restart](1352-unneeded-keys-after-a-restart.md) | Unneeded keys after a restart |
+| [1353-design-for-a-damaged-wal](1353-design-for-a-damaged-wal.md) | A design for a damaged WAL, key file or OWNER |

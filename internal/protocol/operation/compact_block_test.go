@@ -53,7 +53,8 @@ func TestCompactBlockIsCheckedLikeWholeBlock(t *testing.T) {
 	require.ErrorContains(t, err, "bytes, limit")
 	_, err = rebuildBlock(t, small, signCompactRequest(&wire.RequestBody{MembershipCommand: []byte{1}}))
 	require.ErrorContains(t, err, "mixes membership commands")
-	_, err = operation.DecodeCompactBlock(operation.NewBlock(operation.BlockHeader{Rules: rules.Base - 1}, nil).Encoded, wire.Digest{}, nil, nil)
+	earlierBlock := operation.NewBlock(operation.BlockHeader{Rules: rules.Base - 1}, nil)
+	_, err = operation.DecodeCompactBlock(earlierBlock.Encoded, wire.Digest{}, nil, nil)
 	require.ErrorContains(t, err, "rules_revision")
 }
 
