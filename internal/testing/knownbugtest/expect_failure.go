@@ -34,7 +34,7 @@ func ExpectFailure(t testing.TB, check func(t require.TestingT)) {
 	group.Go(func() { check(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("%s is expected to fail, but passes: remove ExpectFailure and its row in docs/known-issues.md", t.Name())
+		t.Errorf("%s is expected to fail, but passes: remove ExpectFailure and its row in README.md", t.Name())
 		return
 	}
 	t.Logf("expected failure: %s", strings.Join(recorder.messages, "\n"))

@@ -18,6 +18,7 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			}
 		}
 	})
-	page := readPage(t, "known-issues.md")
-	require.ElementsMatch(t, expectedNames, regexp.MustCompile(`\b[Tt]est[A-Z]\w+`).FindAllString(page, -1))
+	_, section, hasSection := strings.Cut(readPage(t, "../README.md"), "\n## Known issues\n")
+	require.True(t, hasSection, "README.md has no section of known issues")
+	require.ElementsMatch(t, expectedNames, regexp.MustCompile(`\b[Tt]est[A-Z]\w+`).FindAllString(section, -1))
 }
