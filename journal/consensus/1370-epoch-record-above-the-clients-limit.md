@@ -26,6 +26,6 @@ Execution could protect them only by listing fewer fingerprints (about 65 per me
 | Issuer request, 192 KiB | 128 tokens or scopes, and a chain | Fits |
 | First message on a channel, 64 KiB | One chain or one binding | Fits |
 | Trust file, 8 MiB | 64 roots, and one digest per change of members | Fits |
-| Manifest in one message: 8 MiB for a backup, 48 MiB for a peer | About 45 bytes and one record key per chunk, without a bound | **Open**, see the known issues |
+| Manifest in one message: 8 MiB for a backup, 48 MiB for a peer | About 45 bytes and one record key per chunk, without a bound | **Open**; not reproduced |
 
 Audit frames, the longest chunk and the pages of grant and hold lists were not compared.

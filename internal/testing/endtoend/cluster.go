@@ -28,6 +28,10 @@ var AllMembers = []int{0, 1, 2, 3, 4, 5, 6}
 
 // Options configures StartCluster.
 type Options struct {
+	// Directory may hold a stopped cluster. By default it is a new one.
+	Directory string
+	// Binary runs the servers. By default it is the test's own build.
+	Binary string
 	// RotationInterval is by default so long that no key rotates during a test.
 	RotationInterval time.Duration
 	// HasShortLog makes replicas take a checkpoint every few blocks and delete the log behind it.
@@ -56,11 +60,11 @@ type Cluster struct {
 // by itself or logs a data race. The package's TestMain must call RunTests.
 func StartCluster(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	binary, err := exec.LookPath(commandName)
+	binary, err := exec.LookPath(cmp.Or(options.Binary, commandName))
 	require.NoError(t, err)
 	exitErrors := make(chan error, 1)
 	processes, err := devcluster.Open(devcluster.Options{
-		Directory:        t.TempDir(),
+		Directory:        cmp.Or(options.Directory, t.TempDir()),
 		Binary:           binary,
 		ReplicaCount:     ReplicaCount,
 		IssuerCount:      options.IssuerCount,
