@@ -19,3 +19,6 @@ Found by a model tester, on real processes with two Byzantine members.
   Over seeds 0 to 39, v0.4.0 exceeds the limit in 11 and this build in 12: the test had passed by its seed. That case is now the expected failure `TestVerySlowDisksOfBackupsCauseFewViewChanges`, with the same limit. No fix was tried.
 - `TestBacklogBeyondTheQueueIsSentOnce` stopped failing at seed 0, but the bug shows in 6 of 8 seeds. It now tries up to eight.
 - `FuzzRunningCluster` injected a recorded proposal before any client had signed its request. That proposal is now injected without requests, and whole in the next step.
+
+Two mutants then failed their check. With its 50 ms disk, the primary of the adapted test crashed 50 ms later and the mutant survived, so the test now uses the default disk.
+`any_approver_clears_withdrawal` was first caught by a cleared revocation instead of a cleared removal of a grant; its detector now accepts either.

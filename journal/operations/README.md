@@ -19,3 +19,4 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [1101-metrics-alerts-and-audit-stream](1101-metrics-alerts-and-audit-stream.md) | Request metrics, alerts and the audit stream |
 | [1261-alerts-under-faults](1261-alerts-under-faults.md) | Every alert under its fault, and gateway latency |
 | [1270-release-check-of-v0.4.0](1270-release-check-of-v0.4.0.md) | Checking the manual and the upgrades for v0.4.0 |
+| [1371-upgrade-of-the-released-binary](1371-upgrade-of-the-released-binary.md) | An upgrade of the released binary |

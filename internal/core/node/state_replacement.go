@@ -20,8 +20,8 @@ type replacementPhase struct {
 
 func (n *Node) isStateRegressed() bool { return n.hasStateRegressedSince(n.replacement.Load()) }
 
-// hasStateRegressedSince reports whether a result from the machine must be discarded. The caller has loaded phase before
-// it used the machine, because a whole replacement can fall between two steps of another goroutine.
+// hasStateRegressedSince reports whether a result from the machine must be discarded. The caller has loaded phase
+// before it used the machine, because a whole replacement can fall between two steps of another goroutine.
 func (n *Node) hasStateRegressedSince(phase *replacementPhase) bool {
 	return n.replacement.Load() != phase || (phase != nil && phase.isRegressed)
 }

@@ -110,14 +110,12 @@ func TestPrimaryThatLostItsProposalDoesNotContradictIt(t *testing.T) {
 	requireSavedPut(t, s, 0)
 	primary := s.companies[0]
 	earlierDisk, earlierPosition := primary.machine.disk.copySynced(), primary.issuerPosition
-	s.SetDiskLatency(0, 50*time.Millisecond)
 	write := s.Put(0)
 	droppedCount, removeFilter := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "proposal") })
 	waitUntil(t, s, func() bool { return *droppedCount > 0 })
 	s.Crash(0)
 	primary.machine.disk, primary.issuerPosition = earlierDisk, earlierPosition
 	removeFilter()
-	s.SetDiskLatency(0, time.Millisecond)
 	s.Start(0)
 	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "O2 violated: the primary signed two blocks at one sequence number")
 	require.Equal(t, wire.Code_CODE_OK, write.Result.Code)

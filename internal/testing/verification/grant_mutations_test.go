@@ -26,7 +26,8 @@ var grantMutations = []mutation{
 		edits: []edit{
 			{"internal/protocol/restore/merge.go", "slices.Contains(c.clearers, owner)", "len(c.clearers) > 0"},
 		},
-		detectors: []detector{{simulatorPackage, restoreTestName, "expects_access=false is_revoked=false"}},
+		// The mutant clears revocations and removals of grants alike, and either can show first.
+		detectors: []detector{{simulatorPackage, restoreTestName, "restored_access at .*CODE_OK .*expects_access=false"}},
 	},
 	{
 		name: "held_revocation_ignored",
