@@ -1,0 +1,40 @@
+package knownbugs
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+)
+
+// grantPrefixAfterDelete grants prefix to org2 after a delete there, and returns a time before that delete.
+func (f *fixture) grantPrefixAfterDelete(t *testing.T, prefix string) time.Time {
+	f.requireSuccess(t, "kv", "put", prefix+"PASSWORD", "value")
+	f.requireSuccess(t, "kv", "put", prefix+"deleted", "value")
+	secret, err := f.session.Get(endtoend.NewContext(t), prefix+"deleted")
+	require.NoError(t, err)
+	f.requireSuccess(t, "kv", "delete", prefix+"deleted")
+	f.requireSuccess(t, "namespace", "grant", prefix, "org2", "--permission", "read-write")
+	return secret.CreatedAt
+}
+
+func (f *fixture) testRollbackUndeletesNoUnreadableVersion(t *testing.T) {
+	const prefix = "org1/default/undeleted/"
+	targetTime := f.grantPrefixAfterDelete(t, prefix).Format(time.RFC3339Nano)
+	result := f.RunCommand(1, "kv", "rollback", prefix, "--at", targetTime, timeoutFlag)
+	version := f.getMetadata(t, prefix+"deleted").Versions[0]
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, version.IsDeleted, "%+v", result) })
+}
+
+func (f *fixture) testExecIgnoresUnselectedUnreadableKey(t *testing.T) {
+	const prefix = "org1/default/unselected/"
+	f.grantPrefixAfterDelete(t, prefix)
+	arguments := []string{"exec", prefix, "--variable", "PASSWORD", timeoutFlag, "--", "true"}
+	require.Zero(t, f.RunCommand(1, arguments...).ExitStatus)
+	require.Zero(t, f.RunCommand(1, "kv", "undelete", prefix+"deleted", timeoutFlag).ExitStatus)
+	result := f.RunCommand(1, arguments...)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, result.ExitStatus, result.Stderr) })
+}
