@@ -70,7 +70,17 @@ test:
 	go test -timeout 30m $$(go list ./... | grep -v /cmd/heptad-harness$$)
 	go test -timeout 30m ./cmd/heptad-harness
 
-# Replaces the current format's data directory and backup. Run it only before that format is released.
+# Upgrades a cluster of v0.4.0's binary to this tree's. Needs a git clone that has RELEASED_COMMIT.
+RELEASED_COMMIT := ef215f95bc2e42e080e2b5202992eba7655ad6b8
+.PHONY: test-upgrade
+test-upgrade:
+	set -e; source_directory=$$(mktemp -d); trap 'rm -rf "$$source_directory"' EXIT; \
+	git archive --output "$$source_directory/source.tar" $(RELEASED_COMMIT); \
+	tar -C "$$source_directory" -xf "$$source_directory/source.tar"; \
+	go -C "$$source_directory" build -buildvcs=false -o heptad ./cmd/heptad; \
+	go test -count=1 -run '^TestReleased' ./internal/testing/endtoend/upgrade -released-binary "$$source_directory/heptad"
+
+# Writes the data directory and backup of a new format. It fails if the current format has them.
 fixtures:
 	go test ./internal/testing/endtoend/restore -count 1 -run Fixture -fixture-directory "$(CURDIR)/internal/cli/backup/testdata"
 

@@ -8,9 +8,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxListedRevocationCount bounds the fingerprints in one AwaitedKey. It is part of the replicated rules.
-const maxListedRevocationCount = 256
-
 // revokeInterimKeys ends every interim key that names barrierDigest. Those of an earlier barrier have ended already.
 func (e *executor) revokeInterimKeys(record *wire.MembershipRecord, member int, barrierDigest []byte) wire.Code {
 	if len(barrierDigest) != len(wire.Digest{}) {
@@ -56,7 +53,7 @@ func (e *executor) listRevokedAuthorities(company string) (fingerprints [][]byte
 	slices.SortStableFunc(revocations, func(first, second revocation) int {
 		return cmp.Compare(second.sequence, first.sequence)
 	})
-	for _, entry := range revocations[:min(len(revocations), maxListedRevocationCount)] {
+	for _, entry := range revocations[:min(len(revocations), wire.MaxListedRevocationCount)] {
 		fingerprints = append(fingerprints, entry.fingerprint)
 	}
 	return fingerprints

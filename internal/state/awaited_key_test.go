@@ -72,7 +72,7 @@ func TestRevokedOrExpiredAuthorityCertifiesNoInterimKey(t *testing.T) {
 	}
 	revoked, expired, current := issueAuthority(time.Hour), issueAuthority(time.Minute), issueAuthority(time.Hour)
 	f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeFingerprint(pki.ComputeFingerprint(revoked.Certificate)))
-	for index := range maxListedRevocationCount {
+	for index := range wire.MaxListedRevocationCount {
 		revocation := buildRevokeFingerprint(wire.Digest{1, byte(index)})
 		revocation.GetRevoke().IsLeaf = true
 		f.requireWrite(wire.Code_CODE_OK, company.Operator, revocation)

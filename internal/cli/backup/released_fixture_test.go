@@ -37,12 +37,13 @@ type releasedFixture struct {
 		AuditChangeCount uint64 `json:"audit_change_count"`
 		AuditReadCount   int    `json:"audit_read_count"`
 		HasNoLockedBlock bool   `json:"has_no_locked_block"`
+		HasEpochClaims   bool   `json:"has_epoch_claims"`
 	}
 }
 
-// forEachRelease runs check with the files of v0.1.0, v0.2.0 and v0.3.0.
+// forEachRelease runs check with the files of v0.1.0, v0.2.0, v0.3.0 and v0.4.0.
 func forEachRelease(t *testing.T, check func(t *testing.T, f releasedFixture)) {
-	for _, name := range []string{"released-1", "released-2", "released-3"} {
+	for _, name := range []string{"released-1", "released-2", "released-3", "released-4"} {
 		t.Run(name, func(t *testing.T) { check(t, loadReleasedFixture(t, name)) })
 	}
 }
@@ -104,7 +105,7 @@ func TestReleasedWALReplaysToItsResultsAndDigest(t *testing.T) {
 		}))
 		require.Equal(t, f.expected.Results, actual)
 
-		// The first two WALs end with one locked block, which those releases' exports executed.
+		// All WALs but the third end with one locked block, which expected.Disk includes.
 		expectedSequences := []uint64{f.expected.Disk.Sequence - 1, f.expected.Disk.Sequence}
 		if f.expected.HasNoLockedBlock {
 			expectedSequences = []uint64{f.expected.Disk.Sequence, 0}
@@ -130,7 +131,9 @@ func TestReleasedBackupAndReceiptVerify(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.VerifyChunks(t.Context(), nil))
 		expected := f.expected.Backup
-		expected.UndatedSigners = expected.Signers
+		if !f.expected.HasEpochClaims {
+			expected.UndatedSigners = expected.Signers
+		}
 		require.Equal(t, expected, file.Info)
 		require.NoError(t, file.Close())
 
@@ -139,7 +142,11 @@ func TestReleasedBackupAndReceiptVerify(t *testing.T) {
 		receipt, err := client.VerifyReceiptFile(trust, readFile(t, f.buildPath("receipt.json")))
 		require.NoError(t, err)
 		require.Equal(t, []string{"org1/default/in-wal"}, receipt.Keys)
-		require.Len(t, receipt.UndatedSigners, len(receipt.Signers))
+		if f.expected.HasEpochClaims {
+			require.Empty(t, receipt.UndatedSigners)
+		} else {
+			require.Len(t, receipt.UndatedSigners, len(receipt.Signers))
+		}
 	})
 }
 
@@ -202,7 +209,8 @@ func TestReleasedAuditLogsOpenWhole(t *testing.T) {
 }
 
 func TestReleasedBlocksKeepTheirRulesRevision(t *testing.T) {
-	for name, expected := range map[string]rules.Revision{"released-1": 0, "released-2": 1, "released-3": 2} {
+	revisions := map[string]rules.Revision{"released-1": 0, "released-2": 1, "released-3": 2, "released-4": 3}
+	for name, expected := range revisions {
 		f, blockCount := loadReleasedFixture(t, name), 0
 		checkBlocks := func(directory *datadir.Directory, _ *kvstore.Store) error {
 			wal, records, err := directory.OpenWAL()
@@ -227,7 +235,7 @@ func TestReleasedBlocksKeepTheirRulesRevision(t *testing.T) {
 // In the restore of v0.2.0, the lost history removed one company and replaced another's root. In that of v0.3.0,
 // the approvals list revocations, a removed grant, a block and a suspension.
 func TestReleasedRestoreYieldsItsDigest(t *testing.T) {
-	for _, name := range []string{"released-2-restore", "released-3-restore"} {
+	for _, name := range []string{"released-2-restore", "released-3-restore", "released-4-restore"} {
 		t.Run(name, func(t *testing.T) { requireSameRestore(t, "testdata/"+name+"/") })
 	}
 }

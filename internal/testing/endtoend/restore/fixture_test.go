@@ -18,7 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-var fixtureDirectory = flag.String("fixture-directory", "", "replace the current format's fixture in this `directory`")
+var fixtureDirectory = flag.String("fixture-directory", "", "create the current format's fixture in this `directory`")
 
 func TestFixtureAccessAndRemovedMember(t *testing.T) {
 	d := &drill{Cluster: endtoend.StartCluster(t, endtoend.Options{}), t: t, directory: t.TempDir()}
@@ -35,7 +35,7 @@ func TestFixtureAccessAndRemovedMember(t *testing.T) {
 // package backup open them.
 func (d *drill) writeFixture(outputDirectory string) {
 	t, company := d.t, d.Companies[0]
-	require.NoError(t, os.RemoveAll(outputDirectory))
+	require.NoError(t, os.Mkdir(outputDirectory, 0o700), "an existing fixture is never replaced")
 	require.NoError(t, os.MkdirAll(filepath.Join(outputDirectory, "keys"), 0o700))
 	d.RequireCommand(0, "kv", "put", "org1/default/in-checkpoint", "first value")
 	d.RequireCommand(0, "workload", "revoke", "org1/revoked")
