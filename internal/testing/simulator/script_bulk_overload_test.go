@@ -46,8 +46,9 @@ func TestV5LargeWritesThatSkipThePrimaryCauseNoSuspicion(t *testing.T) {
 
 // One identity's part of a queue holds 16 MiB.
 func TestBacklogBeyondTheQueueIsSentOnce(t *testing.T) {
+	require.Zero(t, countBacklogResends(t, 0))
 	var resendCount uint64
-	for seed := uint64(0); seed < 8 && resendCount == 0; seed++ {
+	for seed := uint64(1); seed < 8 && resendCount == 0; seed++ {
 		resendCount = countBacklogResends(t, seed)
 	}
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, resendCount) })

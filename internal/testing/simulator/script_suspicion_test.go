@@ -261,6 +261,18 @@ func TestVerySlowDisksOfBackupsCauseFewViewChanges(t *testing.T) {
 	}
 }
 
+// This keeps the bug of TestVerySlowDisksOfBackupsCauseFewViewChanges from becoming more frequent.
+func TestVerySlowDisksOfBackupsCauseFewViewChangesForMostSeeds(t *testing.T) {
+	t.Parallel()
+	failedSeedCount := 0
+	for seed := range uint64(20) {
+		if countViewChangesOnSlowDisks(t, seed, 1500*time.Millisecond, 0) >= 5 {
+			failedSeedCount++
+		}
+	}
+	require.LessOrEqual(t, failedSeedCount, 6)
+}
+
 func countViewChangesOnSlowDisks(t *testing.T, seed uint64, diskLatency, writeInterval time.Duration) uint64 {
 	options := DefaultOptions(7)
 	options.Seed, options.Liars = seed, []int{5, 6}
