@@ -21,3 +21,6 @@ So the hand-over needs one fewer there, and only the candidate's wait protects a
 **Cost.** f members that are down delay the replacement of another member, though not their own, nor any removal.
 
 **Not done.** A replica on a fork does not report it or recover by itself. After growth to seven, two Byzantine members are f+1 of the previous list for a replica that still has it; a threshold of q-f would cover that.
+
+**A model tester broke this fix.** Seven voters add an eighth and then remove another, while two are down. Each hand-over meets its own bound, but the first one counted the member that the second removes.
+The log forked on real processes as before. The bound must hold for every earlier list, and not only for the previous one. That is open.
