@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -188,7 +189,8 @@ func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause 
 
 // Next waits for one or more changes, which a quorum has confirmed. While no quorum answers it returns
 // ErrNoQuorum every few seconds. After that, or after the end of ctx, call it again: nothing is lost.
-// ErrCursorTooOld, ErrDenied and ErrClosed end the watch.
+// ErrCursorTooOld, ErrDenied, ErrNotFound for a deleted namespace, and ErrClosed end the watch. Changes
+// that precede those errors may be missing.
 func (w *Watcher) Next(ctx context.Context) ([]Change, error) { return w.AppendNext(ctx, nil) }
 
 // AppendNext is Next for a caller that reuses a slice. After an error it returns changes as they were.
@@ -197,20 +199,47 @@ func (w *Watcher) AppendNext(ctx context.Context, changes []Change) ([]Change, e
 	if err != nil {
 		return changes, err
 	}
+	return appendChanges(changes, w.keyOrPrefix, pages...), nil
+}
+
+func appendChanges(changes []Change, keyOrPrefix string, pages ...*wire.ChangePage) []Change {
 	changeCount := 0
 	for _, page := range pages {
-		changeCount += int(page.ChangeCount)
+		changeCount += int(page.GetChangeCount())
 	}
 	changes = slices.Grow(changes, changeCount)
 	for _, page := range pages {
 		for change := range page.IterateChanges() {
 			changes = append(changes, Change{
-				Key: w.keyOrPrefix + change.Suffix, Kind: convertChangeKind(change.Kind), Version: change.Version, Sequence: change.Sequence, Index: change.Index,
+				Key: keyOrPrefix + change.Suffix, Kind: convertChangeKind(change.Kind), Version: change.Version,
+				Sequence: change.Sequence, Index: change.Index,
 				Cursor: Cursor{Sequence: change.Sequence, Offset: change.Offset + 1},
 			})
 		}
 	}
-	return changes, nil
+	return changes
+}
+
+// ListChanges iterates over the changes to a key, or under a prefix, that follow a cursor of up to 10 minutes ago. It
+// includes every write that was saved before the call, and waits for no other. An error is the last element.
+func (s *Session) ListChanges(ctx context.Context, keyOrPrefix string, from Cursor) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		for next := (&wire.ChangeCursor{Sequence: from.Sequence, Offset: from.Offset}); next != nil; {
+			query := &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, From: next}
+			answer, err := s.read(ctx, keyOrPrefix, &wire.Query{Kind: &wire.Query_Changes{Changes: query}})
+			if err != nil {
+				yield(Change{}, err)
+				return
+			}
+			page := answer.Result.GetChanges()
+			for _, change := range appendChanges(nil, keyOrPrefix, page) {
+				if !yield(change, nil) {
+					return
+				}
+			}
+			next = page.GetNext()
+		}
+	}
 }
 
 // GetCursor returns the position after all changes that Next has returned. It also advances while

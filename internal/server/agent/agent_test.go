@@ -72,6 +72,7 @@ func TestAgent(t *testing.T) {
 			"WrittenVersionNeedsNoRead":                f.testWrittenVersionNeedsNoRead,
 			"Events":                                   f.testEvents, "EventsFollowAccess": f.testEventsFollowAccess, "StaticCredentials": f.testStaticCredentials,
 			"EventsAcrossWiderGrant":         f.testEventsAcrossWiderGrant,
+			"EventsOfReplacedVersions":       f.testEventsOfReplacedVersions,
 			"EventsOfGrantedPrefixes":        f.testEventsOfGrantedPrefixes,
 			"IdleTokenFileFollowsRevocation": f.testIdleTokenFileFollowsRevocation,
 		} {
@@ -81,6 +82,7 @@ func TestAgent(t *testing.T) {
 			})
 		}
 	})
+	t.Run("NamespaceDeletionEndsSubscription", f.testNamespaceDeletionEndsSubscription)
 	t.Run("BatchTokens", f.testBatchTokens)
 	t.Run("BatchSessionEviction", f.testBatchSessionEviction)
 	t.Run("RemoteListener", f.testRemoteListener)

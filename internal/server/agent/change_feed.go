@@ -140,6 +140,9 @@ func (f *changeFeed) addWatches(from client.Cursor) error {
 				starts.Go(func() (err error) {
 					for index := 0; index < len(targets) && err == nil; index++ {
 						err = ignoreDenial(f.addWatch(ctx, targets[index], from))
+						if errors.Is(err, client.ErrNotFound) && from == (client.Cursor{}) {
+							err = nil // The namespace was deleted before the feed's start.
+						}
 					}
 					return err
 				})
@@ -207,7 +210,8 @@ func (f *changeFeed) isWatched(target string) bool {
 	return false
 }
 
-// handleWatchEnd ends the feed, unless the watch was replaced or has lost its access.
+// handleWatchEnd ends the feed, unless the watch was replaced or has lost its access. The deletion of its namespace
+// does end it, because the last purges there can no longer be read.
 func (f *changeFeed) handleWatchEnd(watch *feedWatch, cause error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -224,9 +228,8 @@ func (f *changeFeed) handleWatchEnd(watch *feedWatch, cause error) {
 	}
 }
 
-// ignoreDenial also ignores a namespace that was deleted.
 func ignoreDenial(err error) error {
-	if errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrNotFound) {
+	if errors.Is(err, client.ErrDenied) {
 		return nil
 	}
 	return err

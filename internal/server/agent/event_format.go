@@ -1,24 +1,15 @@
 package agent
 
 import (
-	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
 )
 
-const (
-	eventTypePrefix = "kv-v2/"
-	// maxSubscriptionReadCount bounds the concurrent reads of one subscription.
-	maxSubscriptionReadCount = 64
-)
+const eventTypePrefix = "kv-v2/"
 
 // eventOperation is how Vault describes a kind of change.
 type eventOperation struct {
@@ -37,52 +28,22 @@ var eventOperations = map[client.ChangeKind]eventOperation{
 	client.ChangeMetadata: {"metadata-write", "metadata", ""},
 }
 
-func classifyChange(change client.Change, metadata client.KeyMetadata) eventOperation {
+func classifyChange(change keyChange) eventOperation {
 	operation := eventOperations[change.Kind]
-	if operation.name == "delete" && change.Version == metadata.CurrentVersion {
+	if operation.name == "delete" && change.Version == change.currentVersion {
 		return eventOperation{"data-delete", "data", ""}
 	}
 	return operation
 }
 
-// readChangedMetadata reads the base versions, without which a change has no number in Vault's numbering.
-// It omits the keys to which access has ended.
-func (c *call) readChangedMetadata(ctx context.Context, changes []client.Change) (map[string]client.KeyMetadata, error) {
-	var mutex sync.Mutex
-	metadataByKey, isRequested := map[string]client.KeyMetadata{}, map[string]bool{}
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxSubscriptionReadCount)
-	for _, change := range changes {
-		if isRequested[change.Key] {
-			continue
-		}
-		isRequested[change.Key] = true
-		reads.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, c.agent.config.Timeout)
-			defer cancel()
-			metadata, err := c.session.GetMetadata(ctx, change.Key)
-			if err != nil && !errors.Is(err, client.ErrNotFound) {
-				return ignoreDenial(err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			metadata.Versions, metadata.CustomMetadata = nil, nil // They can be large.
-			metadataByKey[change.Key] = metadata
-			return nil
-		})
-	}
-	return metadataByKey, reads.Wait()
-}
-
 // encodeEvents returns a CloudEvent for each KV mount that has the changed key.
-func encodeEvents(clusterID string, mounts []mount, change client.Change, metadata client.KeyMetadata) (events [][]byte) {
-	// A version that was purged since the change has the number 0.
+func encodeEvents(clusterID string, mounts []mount, change keyChange) (events [][]byte) {
+	operation, metadata := classifyChange(change), change.metadata
 	formatVersion := func(version uint64) string {
-		return fmt.Sprint(metadata.GetVaultVersion(max(version, metadata.BaseVersion)))
-	}
-	operation, currentVersion := classifyChange(change, metadata), metadata.CurrentVersion
-	if change.Kind == client.ChangePut {
-		currentVersion = change.Version
+		if metadata.CurrentVersion == 0 || version <= metadata.BaseVersion { // It was purged since the change.
+			return "0"
+		}
+		return fmt.Sprint(metadata.GetVaultVersion(version))
 	}
 	for _, m := range mounts {
 		name, isInMount := strings.CutPrefix(change.Key, m.target+"/")
@@ -91,7 +52,8 @@ func encodeEvents(clusterID string, mounts []mount, change client.Change, metada
 		}
 		fields := map[string]string{
 			"modified": "true", "operation": operation.name, "path": m.path + "/" + operation.section + "/" + name, "data_path": m.path + "/data/" + name,
-			"current_version": formatVersion(currentVersion), "oldest_version": formatVersion(metadata.OldestVersion),
+			"current_version": formatVersion(change.currentVersion),
+			"oldest_version":  formatVersion(min(metadata.OldestVersion, change.currentVersion)),
 		}
 		if operation.versionsField != "" {
 			fields[operation.versionsField] = "[" + formatVersion(change.Version) + "]"

@@ -103,7 +103,7 @@ func (c *call) streamEvents(ctx context.Context, connection *websocket.Conn, fee
 }
 
 func (c *call) sendEvents(ctx context.Context, connection *websocket.Conn, changes []client.Change, pattern *regexp.Regexp) error {
-	metadataByKey, err := c.readChangedMetadata(ctx, changes)
+	keyChanges, err := c.readKeyChanges(ctx, changes)
 	if err != nil {
 		return err
 	}
@@ -112,12 +112,11 @@ func (c *call) sendEvents(ctx context.Context, connection *websocket.Conn, chang
 		return err
 	}
 	mounts, clusterID := c.agent.getMounts(), c.agent.host.GetTrust().GetClusterID()
-	for _, change := range changes {
-		metadata, isReadable := metadataByKey[change.Key]
-		if !isReadable || !pattern.MatchString(eventTypePrefix+classifyChange(change, metadata).name) {
+	for _, change := range keyChanges {
+		if !pattern.MatchString(eventTypePrefix + classifyChange(change).name) {
 			continue
 		}
-		for _, event := range encodeEvents(clusterID, mounts, change, metadata) {
+		for _, event := range encodeEvents(clusterID, mounts, change) {
 			if !c.token.isValid(time.Now()) {
 				return errInvalidToken
 			}

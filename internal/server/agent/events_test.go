@@ -102,6 +102,36 @@ func (f *fixture) testEvents(t *testing.T) {
 	requirePolicyClosure(t, all)
 }
 
+// Within one transaction, the later change is saved before the agent can read the key.
+func (f *fixture) testEventsOfReplacedVersions(t *testing.T) {
+	const key = "org1/replaced/a"
+	subscriber, id := f.logInSubscriber(t, "replaced")
+	f.createReadableNamespace(t, "org1/replaced", id)
+	endtoend.PutValue(t, f.session, key, nil)
+	connection := subscribeToEvents(t, subscriber, "*")
+	commitAndRequireEvents := func(first, second client.Operation, expectedEvents ...string) {
+		_, err := f.session.Commit(endtoend.NewContext(t), first, second)
+		require.NoError(t, err)
+		for _, expected := range expectedEvents {
+			requireEvent(t, connection, "kv-v2/"+expected)
+		}
+	}
+	commitAndRequireEvents(client.NewDelete(key), client.NewPut(key, nil),
+		"data-delete org1/data/replaced/a 1", "data-write org1/data/replaced/a 2")
+	commitAndRequireEvents(client.NewPut(key, nil), client.NewDelete(key, 2),
+		"data-write org1/data/replaced/a 3", "delete org1/delete/replaced/a 3")
+	commitAndRequireEvents(client.NewDelete(key), client.NewPurge(key),
+		"data-delete org1/data/replaced/a 0", "metadata-delete org1/metadata/replaced/a 0")
+}
+
+func (f *fixture) testNamespaceDeletionEndsSubscription(t *testing.T) {
+	f.cluster.RequireCommand(0, "namespace", "create", "org1/retired")
+	connection := subscribeToEvents(t, f.Caller, "kv-v2/metadata-delete")
+	f.cluster.RequireCommand(0, "namespace", "delete", "org1/retired")
+	_, _, err := connection.Read(endtoend.NewContext(t))
+	require.Equal(t, websocket.StatusTryAgainLater, websocket.CloseStatus(err), "%v", err)
+}
+
 func (f *fixture) testEventsFollowAccess(t *testing.T) {
 	subscriber, id := f.logInSubscriber(t, "access")
 	_, status := dialEvents(t, subscriber, "*?json=true")
