@@ -24,6 +24,8 @@ type VersionInfo struct {
 	// ExplicitExpiry is the time from Operation.WithExpiry while the version has a value, or the zero time.
 	// Pass it on when you write the value again.
 	ExplicitExpiry time.Time `json:"explicit_expiry,omitzero"`
+	// HasDefaultExpiry reports that the version has an expiry from DeleteVersionAfter, or had one until its deletion.
+	HasDefaultExpiry bool `json:"has_default_expiry,omitempty"`
 	// IsDeleted reports a soft delete or an expiry.
 	IsDeleted   bool `json:"is_deleted"`
 	IsDestroyed bool `json:"is_destroyed"`
@@ -56,8 +58,10 @@ type KeyMetadata struct {
 	// Versions holds the retained versions, oldest first.
 	Versions []VersionInfo `json:"versions"`
 	// DeletedVersionExpiries maps each expired version, and each soft-deleted one with an expiry, to that time.
-	// After a delete under protocol version 1, an expiry from DeleteVersionAfter is an estimate.
 	DeletedVersionExpiries map[uint64]time.Time `json:"deleted_version_expiries,omitempty"`
+	// EstimatedExpiryVersions lists the versions whose entry there assumes the present DeleteVersionAfter, because
+	// a delete under protocol version 1 did not record it.
+	EstimatedExpiryVersions []uint64 `json:"estimated_expiry_versions,omitempty"`
 }
 
 // GetVaultVersion returns the number by which the agent's callers know a native version of the key, or 0 for 0.
@@ -99,15 +103,16 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 		Versions: make([]VersionInfo, len(record.GetVersions())), LastOffsetVersion: record.GetLastOffsetVersion(),
 	}
 	expiries := map[uint64]time.Time{}
-	for index, version := range record.GetVersions() {
-		metadata.Versions[index] = convertVersion(version)
-		if version.IsDeleted && version.HasDefaultExpiry { // A recorded expiry replaces this estimate below.
-			expiryNs := max(version.CreatedAtNs+record.DeleteVersionAfterNs, version.DeletionTimeNs)
-			expiries[version.Version] = convertLogTime(expiryNs)
-		}
-	}
 	for _, expiry := range record.GetDeletedVersionExpiries() {
 		expiries[expiry.Version] = convertLogTime(expiry.TimeNs)
+	}
+	for index, version := range record.GetVersions() {
+		metadata.Versions[index] = convertVersion(version)
+		if version.IsDeleted && version.HasDefaultExpiry && expiries[version.Version].IsZero() {
+			expiryNs := max(version.CreatedAtNs+record.DeleteVersionAfterNs, version.DeletionTimeNs)
+			expiries[version.Version] = convertLogTime(expiryNs)
+			metadata.EstimatedExpiryVersions = append(metadata.EstimatedExpiryVersions, version.Version)
+		}
 	}
 	if len(expiries) > 0 {
 		metadata.DeletedVersionExpiries = expiries
@@ -161,8 +166,9 @@ func convertVersion(version *wire.VersionMetadata) VersionInfo {
 		Version: version.GetVersion(), Sequence: version.GetSequence(), Index: version.GetIndex(),
 		CreatedAt: convertLogTime(version.GetCreatedAtNs()), DeletionTime: convertLogTime(version.GetDeletionTimeNs()),
 		IsDeleted: version.GetIsDeleted(), IsDestroyed: version.GetIsDestroyed(), ImportID: version.GetImportId(),
+		HasDefaultExpiry: version.GetHasDefaultExpiry(),
 	}
-	if !info.IsDeleted && !info.IsDestroyed && !version.GetHasDefaultExpiry() {
+	if !info.IsDeleted && !info.IsDestroyed && !info.HasDefaultExpiry {
 		info.ExplicitExpiry = info.DeletionTime
 	}
 	return info

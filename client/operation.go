@@ -42,6 +42,16 @@ type Operation struct {
 // NewPut returns an operation that stores a new version of key.
 func NewPut(key string, value []byte) Operation { return Operation{key: key, value: value} }
 
+// NewCopy returns a put of the value of source that keeps its expiry, or its lack of one, whatever the key's
+// DeleteVersionAfter is now. It prunes no version, as with WithoutPruning.
+func NewCopy(key string, source Secret) Operation {
+	put := NewPut(key, source.Value).WithoutPruning()
+	if !source.ExplicitExpiry.IsZero() {
+		return put.WithExpiry(source.ExplicitExpiry)
+	}
+	return put.WithDefaultExpiry(source.DeletionTime)
+}
+
 // NewDelete returns the operation of Session.Delete.
 func NewDelete(key string, versions ...uint64) Operation {
 	return Operation{kind: kindDelete, key: key, versions: versions}

@@ -164,7 +164,6 @@ func (r *importRecord) addOutcome(outcome importexport.Outcome) {
 		r.KeptCount++
 	case importexport.ActionUnchanged:
 		r.UnchangedCount++
-		return
 	case importexport.ActionSkip:
 		r.SkippedCount++
 	}
@@ -172,7 +171,7 @@ func (r *importRecord) addOutcome(outcome importexport.Outcome) {
 		r.Keys = append(r.Keys, importKeyRecord{Key: outcome.Key, Action: outcome.Action, Reason: outcome.Err.Error()})
 		return
 	}
-	if r.IsDryRun {
+	if r.IsDryRun && outcome.Action != importexport.ActionUnchanged {
 		r.Keys = append(r.Keys, importKeyRecord{Key: outcome.Key, Action: outcome.Action})
 	}
 }

@@ -42,27 +42,31 @@ func formatMetadata(metadata client.KeyMetadata) string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Current version:\t%d\nMax versions:\t%d\nCAS required:\t%t\nDelete version after:\t%s\nCreated:\t%s\nUpdated:\t%s\n",
 		metadata.CurrentVersion, cmp.Or(metadata.MaxVersions, wire.DefaultMaxVersions), metadata.CASRequired, metadata.DeleteVersionAfter,
-		metadata.CreatedAt.Format(time.RFC3339), metadata.UpdatedAt.Format(time.RFC3339))
+		formatLogTime(metadata.CreatedAt), formatLogTime(metadata.UpdatedAt))
 	for _, name := range slices.Sorted(maps.Keys(metadata.CustomMetadata)) {
 		// Another company may have written these, so control characters must not reach the terminal.
 		fmt.Fprintf(table, "Custom metadata:\t%q=%q\n", name, metadata.CustomMetadata[name])
 	}
 	fmt.Fprint(table, "\nVERSION\tCREATED\tSEQUENCE\tSTATE")
 	for _, version := range metadata.Versions {
-		fmt.Fprintf(table, "\n%d\t%s\t%d\t%s", version.Version, version.CreatedAt.Format(time.RFC3339), version.Sequence, describeVersionState(version))
+		fmt.Fprintf(table, "\n%d\t%s\t%d\t%s",
+			version.Version, formatLogTime(version.CreatedAt), version.Sequence, describeVersionState(version))
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
 	return text.String()
 }
+
+// formatLogTime keeps the fraction, so that `kv rollback --at` selects the version beside which a time is printed.
+func formatLogTime(logTime time.Time) string { return logTime.Format(time.RFC3339Nano) }
 
 func describeVersionState(version client.VersionInfo) string {
 	switch {
 	case version.IsDestroyed:
 		return "destroyed"
 	case version.IsDeleted:
-		return "deleted at " + version.DeletionTime.Format(time.RFC3339)
+		return "deleted at " + formatLogTime(version.DeletionTime)
 	case !version.DeletionTime.IsZero():
-		return "expires at " + version.DeletionTime.Format(time.RFC3339)
+		return "expires at " + formatLogTime(version.DeletionTime)
 	default:
 		return "readable"
 	}

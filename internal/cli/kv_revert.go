@@ -65,7 +65,8 @@ settings and custom metadata. It needs an operator of the keys' company, and no 
 		}
 		defer file.Close()
 		warnOfUndatedSigners(command, file.UndatedSigners, undatedBackupAdvice)
-		fmt.Fprintf(command.ErrOrStderr(), "The backup is from %s, with the state digest %s\n", file.Time.Format(time.RFC3339), file.StateDigest)
+		fmt.Fprintf(command.ErrOrStderr(), "The backup is from %s, with the state digest %s\n",
+			formatLogTime(file.Time), file.StateDigest)
 		return options.runRevert(call, func(importer *importexport.Importer, revert importexport.Revert) error {
 			return importer.RestoreBackup(command.Context(), revert, file.GetReader())
 		})

@@ -149,5 +149,5 @@ func formatOptionalTime(value time.Time, zeroText string) string {
 	if value.IsZero() {
 		return zeroText
 	}
-	return value.Format(time.RFC3339)
+	return formatLogTime(value)
 }

@@ -36,11 +36,16 @@ func (i *Importer) RestoreBackup(ctx context.Context, revert Revert, source mvcc
 		keys = append(keys, key)
 	}
 	slices.Sort(keys)
-	return i.revertKeys(ctx, slices.Compact(keys), func(_ context.Context, current client.GetResult) (keyChange, error) {
-		if stored, isStored := backupKeys[current.Key]; isStored {
-			return stored.planChange(current)
+	return i.revertKeys(ctx, slices.Compact(keys), func(ctx context.Context, current client.GetResult) (keyChange, error) {
+		stored, isStored := backupKeys[current.Key]
+		if !isStored {
+			return revert.planAbsence(current), nil
 		}
-		return revert.planAbsence(current), nil
+		change, err := stored.planValue(current)
+		if err != nil || change.Action == ActionKeep {
+			return change, err
+		}
+		return i.addPurgedMetadata(ctx, current.Key, stored.record, change)
 	})
 }
 
@@ -90,15 +95,15 @@ func (i *Importer) openDataKey(
 	})
 }
 
-func (k backupKey) planChange(current client.GetResult) (keyChange, error) {
+func (k backupKey) planValue(current client.GetResult) (keyChange, error) {
 	var earlier client.Secret
 	if version := k.record.Current.Metadata; version.DeletionTimeNs != 0 {
-		expiryTime := time.Unix(0, version.DeletionTimeNs)
-		if expiryTime.Before(time.Now()) {
-			return planExpired(expiryTime), nil
+		earlier.DeletionTime = time.Unix(0, version.DeletionTimeNs)
+		if earlier.DeletionTime.Before(time.Now()) {
+			return planExpired(earlier.DeletionTime), nil
 		}
 		if !version.HasDefaultExpiry {
-			earlier.ExplicitExpiry = expiryTime
+			earlier.ExplicitExpiry = earlier.DeletionTime
 		}
 	}
 	decrypt, err := k.openDataKey()
@@ -108,28 +113,5 @@ func (k backupKey) planChange(current client.GetResult) (keyChange, error) {
 	if err != nil {
 		return keyChange{}, fmt.Errorf("%s: %w", current.Key, err)
 	}
-	change := planPut(current, earlier)
-	if isPurged := current.CurrentVersion == 0; isPurged && k.hasMetadata() {
-		update, byteCount := k.buildMetadataUpdate()
-		change.operations = slices.Insert(change.operations, 0, client.NewUpdateMetadata(current.Key, update))
-		change.byteCount += byteCount
-	}
-	return change, nil
-}
-
-func (k backupKey) hasMetadata() bool {
-	return k.record.MaxVersions != 0 || k.record.CasRequired || k.record.DeleteVersionAfterNs != 0 || len(k.record.CustomMetadata) > 0
-}
-
-func (k backupKey) buildMetadataUpdate() (update client.MetadataUpdate, byteCount int) {
-	const entryFramingBytes = 4
-	update = client.MetadataUpdate{
-		MaxVersions: &k.record.MaxVersions, CASRequired: &k.record.CasRequired,
-		DeleteVersionAfter: new(time.Duration(k.record.DeleteVersionAfterNs)), SetCustomMetadata: map[string]string{},
-	}
-	for _, entry := range k.record.CustomMetadata {
-		update.SetCustomMetadata[entry.Name] = entry.Value
-		byteCount += entry.SizeVT() + entryFramingBytes
-	}
-	return update, byteCount
+	return planPut(current, earlier), nil
 }

@@ -3,6 +3,7 @@ package importexport
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -17,27 +18,37 @@ const (
 
 // changePosition identifies a key's last change.
 type changePosition struct {
+	key      string
 	sequence uint64
 	index    uint32
 }
 
-// retryOnChangeConflict is retryOnConflict for a write that returns the change that it has read. It waits out the
-// conflicts that no new change explains.
+func getChangePosition(key string, secret client.Secret) changePosition {
+	return changePosition{key: key, sequence: secret.ChangeSequence, index: secret.ChangeIndex}
+}
+
+// retryOnChangeConflict is retryOnConflict for a write that returns the change that it has read of the conflicting key.
+// It waits out the conflicts that no new change explains. It counts the others by key, because the expiry of each key
+// of a batch can cause one.
 func retryOnChangeConflict(ctx context.Context, write func() (changePosition, error)) error {
-	var previous *changePosition
+	positionsByKey := map[string][]changePosition{}
 	endTime := time.Now().Add(maxExpiryLag)
-	return retryOnConflict(func() error {
-		for {
-			position, err := write()
-			isUnchanged := previous != nil && *previous == position
-			if previous = &position; !errors.Is(err, client.ErrConflict) || !isUnchanged || time.Now().After(endTime) {
+	for {
+		position, err := write()
+		if !errors.Is(err, client.ErrConflict) || time.Now().After(endTime) {
+			return err
+		}
+		if positions := positionsByKey[position.key]; !slices.Contains(positions, position) {
+			if len(positions) == maxConflictCount {
 				return err
 			}
-			select {
-			case <-time.After(expiryPollInterval):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+			positionsByKey[position.key] = append(positions, position)
+			continue
 		}
-	})
+		select {
+		case <-time.After(expiryPollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }

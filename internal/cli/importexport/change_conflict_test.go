@@ -1,6 +1,7 @@
 package importexport
 
 import (
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,4 +32,14 @@ func TestConflictsWithAnotherWriterAreCounted(t *testing.T) {
 		return position, client.ErrConflict
 	}), client.ErrConflict)
 	require.EqualValues(t, maxConflictCount+1, position.sequence)
+}
+
+func TestConflictsOfDifferentKeysAreCountedSeparately(t *testing.T) {
+	conflictCount := 0
+	require.NoError(t, retryOnChangeConflict(t.Context(), func() (changePosition, error) {
+		if conflictCount++; conflictCount > maxRevertBatchLength {
+			return changePosition{}, nil
+		}
+		return changePosition{key: strconv.Itoa(conflictCount), sequence: 1}, client.ErrConflict
+	}))
 }

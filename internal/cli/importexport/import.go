@@ -41,7 +41,8 @@ type Outcome struct {
 	// DeletedVersionCount is the number of soft-deleted versions that became destroyed ones, because
 	// Vault does not return their values.
 	DeletedVersionCount int
-	// Err is the reason for ActionSkip, and for ActionKeep if the value has expired.
+	// Err is the reason for ActionSkip, and for ActionKeep if the value has expired. With another action, it names
+	// the metadata that a restore has not applied.
 	Err error
 }
 

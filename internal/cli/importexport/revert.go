@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -35,6 +35,8 @@ type keyChange struct {
 	Outcome
 	operations []client.Operation
 	byteCount  int
+	// position is the change of the key on which the plan is based.
+	position changePosition
 	// isPreparation is set if the key needs another change after this one.
 	isPreparation bool
 }
@@ -42,14 +44,15 @@ type keyChange struct {
 // changePlanner compares a key's current version with its earlier state.
 type changePlanner func(ctx context.Context, current client.GetResult) (keyChange, error)
 
-// planPut returns the change that makes the value and explicit expiry of earlier current.
+// planPut returns the change that makes the value and the expiry of earlier current.
 func planPut(current client.GetResult, earlier client.Secret) keyChange {
 	hasValue := current.Err == nil
-	if hasValue && bytes.Equal(current.Value, earlier.Value) && current.ExplicitExpiry.Equal(earlier.ExplicitExpiry) {
+	hasSameExpiry := current.DeletionTime.Equal(earlier.DeletionTime) &&
+		current.ExplicitExpiry.Equal(earlier.ExplicitExpiry)
+	if hasValue && hasSameExpiry && bytes.Equal(current.Value, earlier.Value) {
 		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}
 	}
-	// A repeated rollback needs the earlier version.
-	put := client.NewPut(current.Key, earlier.Value).WithExpiry(earlier.ExplicitExpiry).WithoutPruning()
+	put := client.NewCopy(current.Key, earlier)
 	change := keyChange{
 		Outcome:    Outcome{Action: ActionCreate, VersionCount: 1},
 		operations: []client.Operation{put.WithExpectedVersion(current.CurrentVersion)}, // The key may have cas_required.
@@ -63,8 +66,7 @@ func planPut(current client.GetResult, earlier client.Secret) keyChange {
 
 // planExpired returns the change of a key whose earlier value would not be readable now even without the mistake.
 func planExpired(expiryTime time.Time) keyChange {
-	reason := fmt.Errorf("its earlier value expired at %s", expiryTime.UTC().Format(time.RFC3339))
-	return keyChange{Outcome: Outcome{Action: ActionKeep, Err: reason}}
+	return planKeep("its earlier value expired at %s", expiryTime.UTC().Format(time.RFC3339))
 }
 
 // planAbsence returns the change of a key that had no value in the earlier state.
@@ -120,7 +122,10 @@ func (i *Importer) revertKeys(ctx context.Context, keys []string, planChange cha
 	return runConcurrently(ctx, concurrency, len(batches), func(ctx context.Context, index int) (err error) {
 		batch := &revertBatch{importer: i, planChange: planChange, pendingKeys: batches[index]}
 		for err == nil && len(batch.pendingKeys) > 0 {
-			err = retryOnConflict(func() error { return batch.planAndCommit(ctx) })
+			err = retryOnChangeConflict(ctx, func() (changePosition, error) {
+				err := batch.planAndCommit(ctx)
+				return batch.failedPosition, err
+			})
 		}
 		return err
 	})
@@ -132,6 +137,8 @@ type revertBatch struct {
 	planChange changePlanner
 	// pendingKeys are those without a reported outcome.
 	pendingKeys []string
+	// failedPosition is that of the last change that has failed.
+	failedPosition changePosition
 }
 
 func (b *revertBatch) planAndCommit(ctx context.Context) error {
@@ -140,6 +147,7 @@ func (b *revertBatch) planAndCommit(ctx context.Context) error {
 		return err
 	}
 	changes := make([]keyChange, len(results))
+	var recordFailure sync.Once
 	err = runConcurrently(ctx, len(results), len(results), func(ctx context.Context, index int) error {
 		current := results[index]
 		change, err := b.planChange(ctx, current)
@@ -152,8 +160,10 @@ func (b *revertBatch) planAndCommit(ctx context.Context) error {
 			change.operations = slices.Insert(change.operations, 0, isUnchanged)
 			change.byteCount += len(change.operations) * (len(current.Key) + operationOverheadBytes)
 		}
-		change.Key = current.Key
-		changes[index] = change
+		change.Key, change.position = current.Key, getChangePosition(current.Key, current.Secret)
+		if changes[index] = change; err != nil {
+			recordFailure.Do(func() { b.failedPosition = change.position })
+		}
 		return err
 	})
 	if err != nil {
@@ -183,13 +193,18 @@ func (i *Importer) skipAtVersionLimit(
 // commitChanges halves changes until each part fits a transaction.
 func (b *revertBatch) commitChanges(ctx context.Context, changes []keyChange) (err error) {
 	var operations []client.Operation
+	var positions []changePosition // By operation.
 	byteCount := 0
 	for _, change := range changes {
 		operations, byteCount = append(operations, change.operations...), byteCount+change.byteCount
+		positions = append(positions, slices.Repeat([]changePosition{change.position}, len(change.operations))...)
 	}
 	isTooLarge := byteCount > maxBatchBytes && len(changes) > 1
 	if len(operations) > 0 && !isTooLarge && !b.importer.IsDryRun {
-		_, err = b.importer.commitOperations(ctx, operations)
+		var result client.WriteResult
+		if result, err = b.importer.commitOperations(ctx, operations); err != nil {
+			b.failedPosition = positions[result.FailedOperationIndex]
+		}
 	}
 	if isTooLarge || (errors.Is(err, client.ErrTooMuchWork) && len(changes) > 1) {
 		if err := b.commitChanges(ctx, changes[:len(changes)/2]); err != nil {

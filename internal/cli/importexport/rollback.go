@@ -32,6 +32,10 @@ func planSkip(format string, arguments ...any) keyChange {
 	return keyChange{Outcome: Outcome{Action: ActionSkip, Err: fmt.Errorf(format, arguments...)}}
 }
 
+func planKeep(format string, arguments ...any) keyChange {
+	return keyChange{Outcome: Outcome{Action: ActionKeep, Err: fmt.Errorf(format, arguments...)}}
+}
+
 func (r rollback) planChange(ctx context.Context, current client.GetResult) (change keyChange, err error) {
 	if current.CurrentVersion == 0 || (current.Err == nil && !current.CreatedAt.After(r.targetTime)) {
 		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}, nil
@@ -49,7 +53,7 @@ func (r rollback) planChange(ctx context.Context, current client.GetResult) (cha
 func (r rollback) planFromHistory(ctx context.Context, current client.GetResult, metadata *client.KeyMetadata) (keyChange, error) {
 	for _, version := range slices.Backward(metadata.Versions) {
 		if !version.CreatedAt.After(r.targetTime) {
-			return r.planVersion(ctx, current, version, metadata.DeletedVersionExpiries[version.Version])
+			return r.planVersion(ctx, current, version, metadata)
 		}
 	}
 	if !metadata.CreatedAt.After(r.targetTime) && metadata.GetVaultVersion(metadata.OldestVersion) > 1 {
@@ -58,21 +62,31 @@ func (r rollback) planFromHistory(ctx context.Context, current client.GetResult,
 	return r.planAbsence(current), nil
 }
 
-// planVersion takes the version that was current at the target time. expiryTime is zero unless it is deleted.
+// planVersion takes the version that was current at the target time.
 func (r rollback) planVersion(
-	ctx context.Context, current client.GetResult, version client.VersionInfo, expiryTime time.Time,
+	ctx context.Context, current client.GetResult, version client.VersionInfo, metadata *client.KeyMetadata,
 ) (keyChange, error) {
+	expiryTime := metadata.DeletedVersionExpiries[version.Version] // It is zero unless the version is deleted.
+	hasExpired := !expiryTime.IsZero() && (expiryTime.Equal(version.DeletionTime) || expiryTime.Before(time.Now()))
+	isEstimate := slices.Contains(metadata.EstimatedExpiryVersions, version.Version)
 	switch {
 	case version.IsDeleted && !version.DeletionTime.After(r.targetTime):
 		return r.planAbsence(current), nil
-	case !expiryTime.IsZero() && (expiryTime.Equal(version.DeletionTime) || expiryTime.Before(time.Now())):
+	case hasExpired && isEstimate:
+		return planKeep("version %d may have expired, because its delete did not record the expiry time; "+
+			"`kv undelete` returns it", version.Version), nil
+	case hasExpired:
 		return planExpired(expiryTime), nil
 	case version.IsDestroyed:
 		return planSkip("version %d is destroyed", version.Version), nil
 	case version.IsDeleted: // Its value cannot be read before the undelete.
+		undelete := client.NewUndelete(current.Key, version.Version)
+		if hasExplicitExpiry := !expiryTime.IsZero() && !version.HasDefaultExpiry; !hasExplicitExpiry {
+			undelete = undelete.WithDefaultExpiry(expiryTime) // The key's present setting must not apply.
+		}
 		change := keyChange{
 			Outcome:       Outcome{Action: ActionUpdate},
-			operations:    []client.Operation{client.NewUndelete(current.Key, version.Version)},
+			operations:    []client.Operation{undelete},
 			isPreparation: version.Version != current.CurrentVersion,
 		}
 		if current.Err != nil {

@@ -128,7 +128,7 @@ func (k *keyImport) readExisting(ctx context.Context) error {
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
-	k.existingChange = changePosition{secret.ChangeSequence, secret.ChangeIndex}
+	k.existingChange = getChangePosition(k.Key, secret)
 	k.isUnchanged = client.NewChangeCondition(k.Key, secret.ChangeSequence, secret.ChangeIndex)
 	k.existing, err = sendRequest(ctx, k.importer, func(ctx context.Context) (client.KeyMetadata, error) {
 		return k.importer.Session.GetMetadata(ctx, k.Key)

@@ -43,7 +43,8 @@ func TestCommands(t *testing.T) {
 			"ImportReplacesAnExpiringValue": f.testImportReplacesAnExpiringValue, "ImportOverLargeMetadata": f.testImportOverLargeMetadata,
 			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete, "IdleSyncRestoresFile": f.testIdleSyncRestoresFile,
 			"RestoreFromBackup": f.testRestoreFromBackup, "RollbackToTime": f.testRollbackToTime, "PurgeAsksOnTerminal": f.testPurgeAsksOnTerminal,
-			"RollbackAtVersionLimit": f.testRollbackAtVersionLimit,
+			"RollbackAtVersionLimit": f.testRollbackAtVersionLimit, "UndoKeepsExpiry": f.testUndoKeepsExpiry,
+			"RollbackToPrintedTime": f.testRollbackToPrintedTime, "RecreatedKey": f.testRestoreOfRecreatedKeyKeepsMetadata,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()

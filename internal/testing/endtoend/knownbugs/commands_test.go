@@ -2,7 +2,6 @@ package knownbugs
 
 import (
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,38 +37,6 @@ func (f *fixture) testRefusedGrantSavesNoVersion(t *testing.T) {
 	require.Equal(t, exitDenied, result.ExitStatus, result.Stderr)
 	version := f.getMetadata(t, key).CurrentVersion
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, uint64(1), version) })
-}
-
-func (f *fixture) testRollbackAddsNoExpiry(t *testing.T) {
-	const prefix, key = "org1/default/rollback/", "org1/default/rollback/key"
-	f.requireSuccess(t, "kv", "put", key, "permanent")
-	secret, err := f.session.Get(endtoend.NewContext(t), key)
-	require.NoError(t, err)
-	f.commitOperations(t, client.NewUpdateMetadata(key, client.MetadataUpdate{DeleteVersionAfter: new(time.Hour)}))
-	getDeletionTime := func() string {
-		response := f.caller.Require(t, http.StatusOK, "GET", "org1/data/default/rollback/key", "")
-		return response.GetString(t, "data.metadata.deletion_time")
-	}
-	require.Empty(t, getDeletionTime())
-	f.requireSuccess(t, "kv", "put", key, "wrong")
-	f.requireSuccess(t, "kv", "rollback", prefix, "--at", secret.CreatedAt.Format(time.RFC3339Nano))
-	endtoend.RequireValue(t, f.session, key, secret.Value)
-	deletionTime := getDeletionTime()
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, deletionTime) })
-}
-
-func (f *fixture) testRestoreOfRecreatedKeyKeepsMetadata(t *testing.T) {
-	const prefix, key = "org1/default/recreated/", "org1/default/recreated/key"
-	expected, backupPath := map[string]string{"owner": "ann"}, filepath.Join(t.TempDir(), "backup")
-	f.requireSuccess(t, "kv", "put", key, "value")
-	f.commitOperations(t, client.NewUpdateMetadata(key, client.MetadataUpdate{SetCustomMetadata: expected}))
-	f.requireSuccess(t, "backup", "create", backupPath)
-	f.commitOperations(t, client.NewPurge(key))
-	f.requireSuccess(t, "kv", "put", key, "placeholder")
-	f.requireSuccess(t, "kv", "restore", prefix, "--from-backup", backupPath)
-	endtoend.RequireValue(t, f.session, key, []byte("value"))
-	actual := f.getMetadata(t, key).CustomMetadata
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
 }
 
 func (f *fixture) testSyncKeepsFilesAfterRenameOfWorkload(t *testing.T) {

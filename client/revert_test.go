@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/importexport"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+)
+
+// rollBackTestKey is `kv rollback --at` for testKey.
+func (c *testCluster) rollBackTestKey(session *client.Session, targetTime time.Time) (outcome importexport.Outcome) {
+	importer := &importexport.Importer{
+		Store:      importexport.Store{Session: session, Prefix: testKey + "/", Timeout: testTimeout},
+		OnOutcome:  func(reported importexport.Outcome) { outcome = reported },
+		OnKeyCount: func(int) {},
+	}
+	require.NoError(c.t, importer.RollBack(c.ctx, importexport.Revert{Name: testKey}, targetTime))
+	return outcome
+}
+
+func TestRollbackWaitsForBulkExpiry(t *testing.T) {
+	t.Parallel()
+	const batchCount = 16 // The timers of these keys take more blocks than a rollback retries after conflicts.
+	c := startCluster(t)
+	owner, expiryTime := c.openOperator(0), time.Now().Add(time.Minute)
+	for batch := range batchCount {
+		puts := make([]client.Operation, client.MaxTransactionOperations)
+		for index := range puts {
+			puts[index] = client.NewPut(fmt.Sprintf("org1/default/bulk/%d-%d", batch, index), nil).WithExpiry(expiryTime)
+		}
+		c.requireWritten(owner.Commit(c.ctx, puts...))
+	}
+	c.requirePut(owner, "correct")
+	targetTime := c.requireValue(owner, "correct").CreatedAt
+	c.requireWritten(owner.Commit(c.ctx, client.NewPut(testKey, nil).WithExpiry(expiryTime.Add(time.Nanosecond))))
+	require.NoError(t, c.ExecuteBlockAt(expiryTime.Add(time.Millisecond)))
+
+	c.rollBackTestKey(owner, targetTime)
+	c.requireValue(owner, "correct")
+}
+
+// deleteValueBeforeSwitch returns a version with a lifetime of an hour, whose key now has laterLifetime.
+func (c *testCluster) deleteValueBeforeSwitch(owner *client.Session, laterLifetime time.Duration) client.Secret {
+	c.SetRules(rules.Base)
+	c.requireWritten(owner.UpdateMetadata(c.ctx, testKey, client.MetadataUpdate{DeleteVersionAfter: new(time.Hour)}))
+	c.requirePut(owner, "value")
+	secret := c.requireValue(owner, "value")
+	c.requireWritten(owner.Commit(c.ctx, client.NewDelete(testKey),
+		client.NewUpdateMetadata(testKey, client.MetadataUpdate{DeleteVersionAfter: &laterLifetime})))
+	return secret
+}
+
+func TestRollbackKeepsExpiryOfVersionDeletedBeforeSwitch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	secret := c.deleteValueBeforeSwitch(owner, time.Hour)
+	c.rollBackTestKey(owner, secret.CreatedAt)
+	require.Equal(t, secret.DeletionTime, c.requireValue(owner, "value").DeletionTime)
+
+	secret = c.deleteValueBeforeSwitch(owner, 2*time.Hour)
+	c.rollBackTestKey(owner, secret.CreatedAt)
+	actual := c.requireValue(owner, "value").DeletionTime
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, secret.DeletionTime, actual) })
+}
+
+func TestRollbackReportsNoEstimateAsExpiryTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	outcome := c.rollBackTestKey(owner, c.deleteValueBeforeSwitch(owner, 0).CreatedAt)
+	require.Equal(t, importexport.ActionKeep, outcome.Action)
+	require.ErrorContains(t, outcome.Err, "may have expired")
+}
