@@ -1,6 +1,7 @@
 package provisioning
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,7 +82,16 @@ func ReplaceWrappingKey(directory, rootPath string, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	key.SetPredecessor(description.Keys.GetIssuerWrappingKey().GetPublicKey(), now)
+	replacedKey := description.Keys.GetIssuerWrappingKey().GetPublicKey()
+	isReplacedKey := func(earlier *envelope.PrivateWrappingKey) bool {
+		return bytes.Equal(earlier.GetPublicKey(), replacedKey)
+	}
+	if !slices.ContainsFunc(earlierKeys, isReplacedKey) {
+		slog.Warn("key_file lacks the wrapping key that is being replaced: if an issuer still has it, append that "+
+			"issuer's file to key_file, and otherwise run `heptad company rewrap --recovery-key` after `publish-keys`",
+			"key_file", keyPath)
+	}
+	key.SetPredecessor(replacedKey, now)
 	if description.Keys.IssuerWrappingKey, err = builder.certifyWrappingKey(pki.RoleIssuer, key.GetPublicKey()); err != nil {
 		return err
 	}

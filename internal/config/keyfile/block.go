@@ -21,6 +21,8 @@ const (
 	blockType     = "HEPTAD ENCRYPTED KEY"
 	formatVersion = 1
 	saltBytes     = 16
+	// publicKeyHeader is copied from a wrapping key's block, so that install-files can compare encrypted key files.
+	publicKeyHeader = "Public-Key"
 	// These are the second recommended option of RFC 9106.
 	argonPassCount, argonMemoryKiB, argonLaneCount = 3, 64 << 10, 4
 )
@@ -63,7 +65,11 @@ func encryptBlock(plainBlock, secret, wrappedSecret []byte) []byte {
 	builder.AddUint16LengthPrefixed(func(field *cryptobyte.Builder) { field.AddBytes(wrappedSecret) })
 	header := builder.BytesOrPanic() // runCommand bounds wrappedSecret.
 	ciphertext := deriveCipher(secret, salt).Seal(nil, zeroNonce[:], plainBlock, header)
-	return pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: slices.Concat(header, ciphertext)})
+	encrypted := &pem.Block{Type: blockType, Bytes: slices.Concat(header, ciphertext)}
+	if plain, _ := pem.Decode(plainBlock); plain != nil && plain.Headers[publicKeyHeader] != "" {
+		encrypted.Headers = map[string]string{publicKeyHeader: plain.Headers[publicKeyHeader]}
+	}
+	return pem.EncodeToMemory(encrypted)
 }
 
 func parseBlock(encoded []byte) (parsed encryptedBlock, err error) {
