@@ -54,7 +54,11 @@ func startUpgradedCluster(t *testing.T) (c *testCluster, publish *wire.Operation
 
 // buildPublication makes wrappingKey that of org2's issuer.
 func (c *testCluster) buildPublication(wrappingKey *envelope.PrivateWrappingKey) *wire.Operation {
-	t, grantee := c.t, c.Companies[1]
+	return c.buildMemberPublication(1, wrappingKey)
+}
+
+func (c *testCluster) buildMemberPublication(member int, wrappingKey *envelope.PrivateWrappingKey) *wire.Operation {
+	t, grantee := c.t, c.Companies[member]
 	pair, err := grantee.Root.IssueKeyPair(pki.RoleIssuer, "", grantee.GenerateKey(), pki.NewValidity(time.Now(), time.Hour, time.Hour))
 	require.NoError(t, err)
 	credential, err := membership.NewCredential(pair)

@@ -281,6 +281,10 @@ func (w *versionWrapper) getKey(ctx context.Context, id envelope.DataKeyID) (env
 	}
 	query := &wire.WrapsQuery{Namespace: id.Namespace, DataKeyVersion: id.Version, IsRecovery: true}
 	answer, err := w.readWithinRate(ctx, &wire.Query{Kind: &wire.Query_Wraps{Wraps: query}})
+	if answer.Result.GetCode() == wire.Code_CODE_NOT_FOUND { // It was installed while the owner was removed.
+		return envelope.DataKey{}, fmt.Errorf("%w: %w: version %d has no wrap to the recovery key; a grantee must rewrap it",
+			ErrDataKey, issuerapi.ErrNotFound, id.Version)
+	}
 	if err != nil {
 		return envelope.DataKey{}, err
 	}

@@ -234,8 +234,9 @@ func newRewrapCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rewrap [COMPANY/NAMESPACE...]",
 		Short: "Wrap existing data keys to the current wrapping keys",
-		Long: `Wrap every data key of the given namespaces, or of all of your company's, to the current wrapping keys of
-all their recipients. With --recovery-key this restores access after the loss of the issuer's wrapping key.
+		Long: `Wrap every data key of the given namespaces to the current wrapping keys of all their recipients. The default
+is your company's namespaces, and those of removed companies on which you have a grant. Another company's namespace
+needs a grant that covers you. With --recovery-key this restores access after the loss of the issuer's wrapping key.
 Without it, it restores the access of a grantee that lost its own. It can be repeated.
 --timeout applies to each batch of up to 128 data keys.`,
 		Example: "  heptad company rewrap --recovery-key /mnt/offline/recovery-wrapping-key.pem\n  heptad company rewrap org1/shared",
@@ -260,24 +261,54 @@ Without it, it restores the access of a grantee that lost its own. It can be rep
 	})
 }
 
-func rewrapNamespaces(ctx context.Context, session *client.Session, call *invocation, recoveryKey []byte) error {
-	record, outerScopes := rewrapRecord{}, call.arguments
-	if len(outerScopes) == 0 {
-		outerScopes = []string{session.GetCompany()}
-	}
-	for _, outer := range outerScopes {
-		var scopes []string
+// listRewrappedScopes returns the scopes in arguments. Without any, these are the session's company's, and those of
+// removed companies that it may use, which have no owner to rewrap them. A recovery key opens none of the latter.
+func listRewrappedScopes(
+	ctx context.Context, session *client.Session, arguments []string, usesRecoveryKey bool,
+) (scopes []string, err error) {
+	appendScopes := func(outer string) error {
 		for scope, err := range session.ListScopes(ctx, outer) {
 			if err != nil {
 				return err
 			}
 			scopes = append(scopes, scope)
 		}
-		if len(scopes) == 0 {
-			scopes = []string{outer} // Its rewrap returns the reason.
-		}
-		record.Namespaces = append(record.Namespaces, scopes...)
+		return nil
 	}
+	for _, outer := range arguments {
+		previousCount := len(scopes)
+		if err := appendScopes(outer); err != nil {
+			return nil, err
+		}
+		if len(scopes) == previousCount {
+			scopes = append(scopes, outer) // Its rewrap returns the reason.
+		}
+	}
+	if len(arguments) > 0 {
+		return scopes, nil
+	}
+	if err := appendScopes(session.GetCompany()); err != nil {
+		return nil, err
+	}
+	if len(scopes) == 0 {
+		return nil, fmt.Errorf("%w: %s has access to no namespace of its company", client.ErrDenied, session.GetID())
+	}
+	for _, company := range listCompanies(session) { // The read has brought the member list up to date.
+		if !company.IsVoter && company.Name != session.GetCompany() && !usesRecoveryKey {
+			if err := appendScopes(company.Name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return scopes, nil
+}
+
+func rewrapNamespaces(ctx context.Context, session *client.Session, call *invocation, recoveryKey []byte) error {
+	scopes, err := listRewrappedScopes(ctx, session, call.arguments, recoveryKey != nil)
+	if err != nil {
+		return err
+	}
+	record := rewrapRecord{Namespaces: scopes}
 	// One namespace that fails must not leave the others unreadable.
 	var errs []error
 	for _, namespace := range record.Namespaces {
