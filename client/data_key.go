@@ -23,7 +23,7 @@ const (
 	// sharedFetchTimeout is how long a request waits for another's call to an issuer, or for its install of a key.
 	sharedFetchTimeout = 250 * time.Millisecond
 	// A company's wraps follow its first grant (S3), so a read waits for a missing one. After a timeout the grant
-	// is taken to be interrupted, and for missingWrapBackoff no read waits.
+	// is taken to be interrupted, and for missingWrapBackoff no read waits for that wrap.
 	missingWrapTimeout    = 3 * time.Second
 	missingWrapRetryDelay = 50 * time.Millisecond
 	missingWrapBackoff    = time.Minute
@@ -38,8 +38,14 @@ type cachedKey struct {
 	author     string
 }
 
-// dataKeyCache is shared by a host's sessions. That grants nothing: the replicas authorize each
-// read and write, and no method reveals a key.
+// wrapName identifies the wraps of a data key to one company.
+type wrapName struct {
+	issuerapi.DataKeyName
+	company string
+}
+
+// dataKeyCache is shared by a host's sessions, so a key there says nothing about the caller's access. Each use follows
+// a verified read that authorizes the key's scope, or authorizeValue. No method reveals a key.
 type dataKeyCache struct {
 	mutex   sync.RWMutex
 	keys    map[issuerapi.DataKeyName]cachedKey
@@ -53,8 +59,8 @@ type dataKeyCache struct {
 	// hints is by namespace, and hintFailureTimes by member.
 	hints            map[string]keyHint
 	hintFailureTimes map[int]time.Time
-	// missingWrapTime is the last expiry of missingWrapTimeout.
-	missingWrapTime atomic.Pointer[time.Time]
+	// missingWrapTimes holds the last expiry of missingWrapTimeout for each wrap.
+	missingWrapTimes map[wrapName]time.Time
 }
 
 func newDataKeyCache() *dataKeyCache {
@@ -62,6 +68,7 @@ func newDataKeyCache() *dataKeyCache {
 		keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{},
 		knownNamespaces: map[string]bool{}, prefetches: map[string]*prefetch{},
 		writeVersions: map[string]uint64{}, hints: map[string]keyHint{}, hintFailureTimes: map[int]time.Time{},
+		missingWrapTimes: map[wrapName]time.Time{},
 	}
 }
 
@@ -147,6 +154,16 @@ func waitForFetch(ctx context.Context, done <-chan struct{}) {
 // getDataKey lets concurrent requests for a new key share one call to the issuer. They share no
 // failure: another session may have another issuer, or a longer timeout.
 func (s *Session) getDataKey(ctx context.Context, name issuerapi.DataKeyName) (envelope.DataKey, error) {
+	if key, isCached := s.client.dataKeys.findKey(name); isCached {
+		return key, nil
+	}
+	return s.fetchDataKey(ctx, name, time.Now())
+}
+
+// fetchDataKey is getDataKey that waits for a missing wrap until missingWrapTimeout after startTime.
+func (s *Session) fetchDataKey(
+	ctx context.Context, name issuerapi.DataKeyName, startTime time.Time,
+) (envelope.DataKey, error) {
 	cache := s.client.dataKeys
 	if key, isCached := cache.findKey(name); isCached {
 		return key, nil
@@ -159,24 +176,35 @@ func (s *Session) getDataKey(ctx context.Context, name issuerapi.DataKeyName) (e
 	} else {
 		waitForFetch(ctx, done)
 	}
-	for startTime := time.Now(); ; {
+	for {
 		keys, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{name})
 		if err == nil {
 			return keys[0], nil
 		}
-		if !errors.Is(err, issuerapi.ErrNotFound) || !cache.waitForMissingWrap(ctx, startTime) {
+		if !errors.Is(err, issuerapi.ErrNotFound) || !cache.waitForMissingWrap(ctx, wrapName{name, s.company}, startTime) {
 			return envelope.DataKey{}, err
 		}
 	}
 }
 
-// waitForMissingWrap reports whether a fetch that began at startTime should be repeated.
-func (c *dataKeyCache) waitForMissingWrap(ctx context.Context, startTime time.Time) bool {
-	if last := c.missingWrapTime.Load(); last != nil && time.Since(*last) < missingWrapBackoff {
+// updateMissingWrap records the expiry of a wait for name that began at startTime, and reports whether one is recent.
+func (c *dataKeyCache) updateMissingWrap(name wrapName, startTime time.Time) (hasTimedOut bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.missingWrapTimes[name]) < missingWrapBackoff {
+		return true
+	}
+	if time.Since(startTime) < missingWrapTimeout {
 		return false
 	}
-	if time.Since(startTime) >= missingWrapTimeout {
-		c.missingWrapTime.Store(new(time.Now()))
+	evictIfFull(c.missingWrapTimes)
+	c.missingWrapTimes[name] = time.Now()
+	return true
+}
+
+// waitForMissingWrap reports whether a fetch that began at startTime should be repeated.
+func (c *dataKeyCache) waitForMissingWrap(ctx context.Context, name wrapName, startTime time.Time) bool {
+	if c.updateMissingWrap(name, startTime) {
 		return false
 	}
 	select {

@@ -81,6 +81,7 @@ func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult
 			byDataKey[name] = append(byDataKey[name], result)
 		}
 	}
+	startTime := time.Now() // The waits for missing wraps share one timeout.
 	var batches errgroup.Group
 	batches.SetLimit(decryptionConcurrency)
 	for names := range slices.Chunk(slices.Collect(maps.Keys(byDataKey)), batchSize) {
@@ -94,7 +95,7 @@ func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult
 				}
 			}
 			for _, name := range names {
-				_, err := s.getDataKey(ctx, name)
+				_, err := s.fetchDataKey(ctx, name, startTime)
 				if err != nil && errors.Is(timeoutErr, ErrRateLimited) {
 					err = timeoutErr
 				}

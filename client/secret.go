@@ -116,7 +116,11 @@ func convertSecret(value *wire.KeyValue, lastChange uint64) Secret {
 
 // decryptValue overwrites value.Ciphertext.
 func (s *Session) decryptValue(ctx context.Context, key, namespace string, value *wire.KeyValue) ([]byte, error) {
-	dataKey, err := s.getDataKey(ctx, getDataKeyName(key, namespace, value.GetVersion()))
+	name := getDataKeyName(key, namespace, value.GetVersion())
+	if err := s.authorizeValue(ctx, name.Namespace, value); err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	dataKey, err := s.getDataKey(ctx, name)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", key, err)
 	}

@@ -46,6 +46,7 @@ type Session struct {
 
 	settleTimeout       time.Duration
 	prefetchFailureTime atomic.Pointer[time.Time]
+	scopeAuthorizations scopeAuthorizations
 }
 
 // NewSession returns a session on the client's connections. It fails with ErrDenied if the

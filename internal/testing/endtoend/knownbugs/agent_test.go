@@ -32,9 +32,7 @@ func (f *fixture) testSharedDataKeyCache(t *testing.T) {
 	grantee.Require(t, http.StatusForbidden, "GET", dataPath, "")
 
 	f.logInWorkload(t, "namespace-reader").Require(t, http.StatusOK, "GET", "org1/data/cache/other", "")
-	response, err := grantee.Send(t.Context(), "GET", dataPath, "")
-	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, http.StatusForbidden, response.Status) })
+	grantee.Require(t, http.StatusForbidden, "GET", dataPath, "")
 }
 
 func (f *fixture) testScanIncludesGrantedPrefixes(t *testing.T) {
