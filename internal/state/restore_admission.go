@@ -81,3 +81,14 @@ func isSignedByRoot(identity *membership.Identity) bool {
 func isRootSignatureLater(trust *wire.RestoredTrust, identity *membership.Identity) bool {
 	return identity.RootSigned.GetNotBeforeS() > trust.RestoredAtS-int64(restore.RootBackdating/time.Second)
 }
+
+// admitReturningReplica treats a company that returns as one that did not vote at the last restore. Otherwise its
+// replica would wait for a confirmation that only a voter's operator can send.
+func (e *executor) admitReturningReplica(member int) {
+	company := e.getCompanyName(member)
+	if trust := e.loadCompany(company).GetRestoredTrust(); isUnconfirmed(trust) && trust.WasVoter {
+		e.updateCompanyRecord(company, func(record *wire.CompanyRecord) {
+			record.RestoredTrust.WasVoter, record.RestoredTrust.ChangeSequence = false, e.head.Sequence
+		})
+	}
+}

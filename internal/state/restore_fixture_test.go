@@ -23,6 +23,11 @@ func (f *fixture) buildConfirmations() (statements []*wire.TrustStatement) {
 // restoreAfter restores the head with a plan that is delay later, and keeps the cluster ID. A member whose statement is
 // nil does not approve.
 func (f *fixture) restoreAfter(delay time.Duration, statements []*wire.TrustStatement) {
+	f.restoreUnderRules(rules.Current, delay, statements)
+}
+
+// restoreUnderRules is restoreAfter with a plan of another revision.
+func (f *fixture) restoreUnderRules(revision rules.Revision, delay time.Duration, statements []*wire.TrustStatement) {
 	require.NoError(f, f.machine.PersistHead(nil))
 	source := f.machine.database.OpenDurableSnapshot()
 	digest, genesis := source.Digest, *f.Genesis
@@ -30,7 +35,7 @@ func (f *fixture) restoreAfter(delay time.Duration, statements []*wire.TrustStat
 	f.machine.database.Close()
 	f.now = f.now.Add(delay)
 	plan := &membership.RestorePlan{
-		RestorePlan: &wire.RestorePlan{RulesRevision: uint32(rules.Current), StateDigest: digest[:], TimeNs: f.now.UnixNano()},
+		RestorePlan: &wire.RestorePlan{RulesRevision: uint32(revision), StateDigest: digest[:], TimeNs: f.now.UnixNano()},
 		Members:     genesis.Epoch.MemberList, OriginID: genesis.ClusterID,
 	}
 	approvals := make([]*wire.RestoreApprovalBody, len(statements))

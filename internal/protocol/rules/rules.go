@@ -136,6 +136,8 @@ const (
 	UnprunedCopies = Feature(Revision4)
 	// DeletedDefaultExpiry: a deleted version records and reports the default expiry that it had.
 	DeletedDefaultExpiry = Feature(Revision4)
+	// UnconfirmedReturns: the replica of a company that returns is admitted before that company confirms a restore.
+	UnconfirmedReturns = Feature(Revision4)
 )
 
 // Has reports whether the revision includes feature.
