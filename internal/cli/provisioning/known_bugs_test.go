@@ -1,7 +1,6 @@
 package provisioning
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -31,12 +30,4 @@ func TestReissueRevokesAuthorityThatAnEarlierReissueKept(t *testing.T) {
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
 		require.True(t, slices.ContainsFunc(description.PendingRevocations, installedChain.EqualVT))
 	})
-}
-
-func TestRemovalOfRestoreFilesKeepsOperatorCredential(t *testing.T) {
-	directory := filepath.Dir(createCompanies(t)[0])
-	credentialPath := filepath.Join(directory, keyDirectory, "restore-admin.pem")
-	require.NoError(t, os.Rename(filepath.Join(directory, OperatorFile), credentialPath))
-	require.NoError(t, RemoveRestoreFiles(directory))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.FileExists(t, credentialPath) })
 }

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -21,6 +21,10 @@ import (
 
 // restoreFilePrefix starts the name of each file that an approval leaves until the restore is applied.
 const restoreFilePrefix = "restore-"
+
+// restoreFilePattern matches only those files, because an operator's credential may have the prefix too.
+var restoreFilePattern = regexp.MustCompile(
+	`^` + restoreFilePrefix + `[0-9a-f]{16}(\.approval|-active\.pem|-standby\.pem)$`)
 
 func buildRestoreFileName(plan *membership.RestorePlan, suffix string) string {
 	return fmt.Sprintf("%s/%s%.16s%s", keyDirectory, restoreFilePrefix, plan.Digest.String(), suffix)
@@ -77,7 +81,7 @@ func LoadCompanyRoot(directory, rootPath string) (*pki.Authority, *wire.CompanyD
 func listRestoreFiles(directory string) (paths []string, err error) {
 	entries, err := os.ReadDir(filepath.Join(directory, keyDirectory))
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), restoreFilePrefix) {
+		if restoreFilePattern.MatchString(entry.Name()) {
 			paths = append(paths, filepath.Join(directory, keyDirectory, entry.Name()))
 		}
 	}
