@@ -37,6 +37,9 @@ type restoreRecord struct {
 	Results []string `json:"results,omitempty"`
 	// Unconfirmed lists the companies that have no access until they run `restore confirm`.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
+	// Removed lists the companies that were removed after the source. Their namespaces honor no grant until they return
+	// and confirm.
+	Removed []string `json:"removed,omitempty"`
 	// Source is the file that `restore plan` has selected.
 	Source string `json:"source,omitempty"`
 	// StateDigest is that of Source.
@@ -284,10 +287,17 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 			if plan.NeedsConfirmations() && !statement.GetIsConfirmation() && !plan.Members.IsRemoved(member) {
 				record.Unconfirmed = append(record.Unconfirmed, name)
 			}
+			if plan.NeedsConfirmations() && plan.Members.Members[member].RemovalSequence > plan.Sequence {
+				record.Removed = append(record.Removed, name)
+			}
 		}
 		withdrawalLines += record.addOutcome(company.MergeApprovals(genesis.Restore))
 		if len(record.Unconfirmed) > 0 {
 			withdrawalLines += "No access until `heptad restore confirm`: " + strings.Join(record.Unconfirmed, ", ") + "\n"
+		}
+		if len(record.Removed) > 0 {
+			withdrawalLines += "Removed after the source, so their namespaces honor no grant until they return and confirm: " +
+				strings.Join(record.Removed, ", ") + "\n"
 		}
 		return call.printResult(record, "%s%s to sequence %d. New versions continue above %d.\n"+
 			"If this company has replaced a wrapping key or its root since then, repeat `heptad company publish-keys` and `rewrap` once the cluster serves,\n"+

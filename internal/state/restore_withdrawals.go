@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -76,6 +77,39 @@ func ListLaterWithdrawals(
 	return changes, lastAccessWithdrawal, records.err
 }
 
+// ListLaterBlocks returns, without a basis, all blocks in the company's namespaces with a withdrawal after sequence.
+func ListLaterBlocks(known mvcc.Reader, company string, sequence uint64) (changes []*wire.TrustChange, err error) {
+	records := openRecords(known)
+	scanRecords(records, tableNamespace, func(name string, record *wire.NamespaceRecord) {
+		if audit.GetOwner(name) != company || record.WithdrawalSequence <= sequence {
+			return
+		}
+		for _, principal := range record.BlockedPrincipals {
+			changes = append(changes, &wire.TrustChange{
+				Kind: wire.TrustKind_TRUST_KIND_BLOCK, Company: company, Namespace: name, Principal: principal,
+			})
+		}
+	})
+	return changes, records.err
+}
+
+// ListForeignGrants returns, without a basis, the removal of each grant in source that a removal of member ends.
+func ListForeignGrants(source mvcc.Reader, member int) (changes []*wire.TrustChange, err error) {
+	records := openRecords(source)
+	scanRecords(records, tableNamespace, func(name string, record *wire.NamespaceRecord) {
+		owner := audit.GetOwner(name)
+		for _, grant := range record.Grants {
+			principal := grant.Grant.GetPrincipal()
+			if owner != records.getCompanyName(member) && records.findPrincipalMember(principal) == member {
+				changes = append(changes, &wire.TrustChange{
+					Kind: wire.TrustKind_TRUST_KIND_GRANT_LIMIT, Company: owner, Namespace: name, Principal: principal,
+				})
+			}
+		}
+	})
+	return changes, records.err
+}
+
 // RemoveRedundantChanges drops the withdrawals that are in effect in source.
 func RemoveRedundantChanges(source mvcc.Reader, changes []*wire.TrustChange) ([]*wire.TrustChange, error) {
 	records := openRecords(source)
@@ -133,7 +167,7 @@ func (r *recordReader) listRevocations(sequence uint64, latest *membership.Membe
 		company, target, _ := bytes.Cut([]byte(name), []byte{0})
 		change := &wire.TrustChange{Company: string(company)}
 		member := r.members.FindMember(change.Company)
-		if record.Sequence <= sequence || member < 0 || len(target) == 0 {
+		if record.Sequence <= sequence || member < 0 || member >= latest.GetMemberCount() || len(target) == 0 {
 			return
 		}
 		switch target[0] {
@@ -252,9 +286,14 @@ func ListLaterWrites(known mvcc.Reader, sequence uint64, maxCount int) (names []
 	})
 	isPurged := map[string]bool{}
 	scanRecords(records, tablePurge, func(name string, record *wire.PurgeRecord) {
-		if record.Sequence > sequence {
-			isPurged[name] = true
+		if record.Sequence <= sequence {
+			return
 		}
+		isPurged[name] = true
+		// A deleted namespace has no record for the scan below.
+		namespace, _, _ := strings.Cut(name, "\x00")
+		isDeletion := name == string(buildDeletionKey(namespace)[1:])
+		addName(namespace, isDeletion && records.getBytes(buildKey(tableNamespace, namespace)) == nil)
 	})
 	scanRecords(records, tableNamespace, func(name string, record *wire.NamespaceRecord) {
 		hasGrant := slices.ContainsFunc(record.Grants, func(grant *wire.GrantRecord) bool { return grant.Sequence > sequence })

@@ -37,7 +37,8 @@ type ApplyOptions struct {
 	// IsDryRun builds the replica's data and discards it.
 	IsDryRun bool
 	DiskOptions
-	// isReturn skips the checks of the plan for a company that had no part in it.
+	// isReturn skips the checks of the plan for a company that had no part in it: it was removed, or is in an earlier
+	// cluster than the plan's.
 	isReturn bool
 }
 
@@ -50,6 +51,12 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 	}
 	// Once the genesis file is replaced the replica may have voted, and must never get its keys again (C5).
 	isGenesisReplaced := c.genesis.ClusterID == genesis.ClusterID
+	if !options.isReturn && c.hasMissedRestore(genesis.Restore.Plan) {
+		if err := c.checkMissedRestore(genesis); err != nil {
+			return err
+		}
+		options.isReturn, options.SourcePath = true, "" // The company cannot verify a source of the cluster that it missed.
+	}
 	if !isGenesisReplaced || c.hasEarlierData(genesis) {
 		if isGenesisReplaced && !options.isReturn {
 			return fmt.Errorf("%w: %s is the restored cluster's, but data_directory belongs to an earlier cluster: put that cluster's genesis file back",
@@ -162,8 +169,12 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 			}
 		}
 		checkOmissions := func(sourceState mvcc.Reader) (err error) {
-			if options.SkipsOwnDisk || options.isReturn || !plan.KeepsWithdrawals() {
+			if options.SkipsOwnDisk || !plan.KeepsWithdrawals() {
 				return nil
+			}
+			if options.isReturn {
+				pending, err = c.listMissedWithdrawals(plan)
+				return err
 			}
 			comparison := &diskComparison{Company: c, approved: genesis.Restore, source: source, sourceState: sourceState}
 			pending, err = comparison.checkOmissions(options.DiscardsLaterWrites)
@@ -184,10 +195,8 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		if err := c.useStore(stagingPath, genesis, buildData); err != nil || options.IsDryRun {
 			return err
 		}
-		if !options.isReturn {
-			if err := c.savePendingWithdrawals(genesis.Restore, source, pending); err != nil {
-				return err
-			}
+		if err := c.savePendingWithdrawals(genesis.Restore, source, pending); err != nil {
+			return err
 		}
 		return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
 	})

@@ -87,6 +87,11 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 			if err != nil {
 				return err
 			}
+			endedGrants, err := listGrantsOfReturnedCompanies(reader, source.history.Members, plan.Members)
+			if err != nil {
+				return err
+			}
+			changes = append(changes, endedGrants...)
 			if approval.Suspensions, err = state.ListSuspensions(reader); err != nil {
 				return err
 			}
@@ -108,6 +113,14 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 	}
 	encoded, err := provisioning.SignRestoreApproval(c.directory, options.RootPath, plan, approval.Body)
 	if err != nil {
+		return nil, err
+	}
+	// These are the changes that `restore confirm` would take from the same journals.
+	journaled, _, err := c.readJournals(plan, nil, options.JournalDirectories)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.saveConfirmedWithdrawals(plan.Digest, approvalSequence, journaled); err != nil {
 		return nil, err
 	}
 	if err := config.WriteFile(options.OutputPath, encoded, config.PublicFileMode); err != nil {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -118,13 +119,12 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 		rootSignature := c.root.Sign(membership.BuildConfirmationBytes(c.genesis.ClusterID, c.operatorKey, encoded))
 		result, err := cluster.ConfirmTrust(ctx, encoded, rootSignature)
 		if err == nil {
-			err = c.saveConfirmedWithdrawals(result.Sequence, statement.Changes)
+			err = c.saveConfirmedWithdrawals(c.genesis.ClusterID, result.Sequence, statement.Changes)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	// A later call must not repeat a block that an operator has lifted since.
 	return changes, os.RemoveAll(c.getPendingPath())
 }
 
@@ -132,25 +132,32 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 	authorities, authorityErr := c.listAuthorities(options.AuthorityPaths)
 	pending, pendingErr := c.loadPendingWithdrawals()
 	journaled, _, journalErr := c.readJournals(c.genesis.Restore.Plan, nil, options.JournalDirectories)
-	if err := errors.Join(authorityErr, pendingErr, journalErr); err != nil {
+	isStated, statedErr := c.loadStatedIDs()
+	if err := errors.Join(authorityErr, pendingErr, journalErr, statedErr); err != nil {
 		return nil, err
 	}
 	list, err := ListHolds(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	pending = slices.DeleteFunc(append(pending, journaled...), restore.IsSuspension)
-	for _, change := range pending { // An unverified withdrawal becomes a hold, because a revoked operator may have sent it.
-		if !restore.IsRevocation(change) && !restore.IsAccessWithdrawal(change) {
-			change.Basis = wire.TrustBasis_TRUST_BASIS_ATTESTED
-		}
-	}
 	isKnownID := map[string]bool{}
 	isCleared := func(change *wire.TrustChange) bool {
 		isKnownID[restore.ComputeHoldID(change)] = true
 		return slices.Contains(options.ClearedIDs, restore.ComputeHoldID(change))
 	}
-	changes := slices.Concat(options.Changes, slices.DeleteFunc(pending, isCleared), authorities)
+	// A second statement of a withdrawal would undo the grants, unblocks and cleared holds since the first.
+	var unstated []*wire.TrustChange
+	for _, change := range append(pending, removeRestoredChanges(journaled, c.genesis.Restore)...) {
+		if isCleared(change) {
+			unstated = append(unstated, restore.CopyChange(change, wire.TrustBasis_TRUST_BASIS_CLEARED))
+		} else if !isStated[restore.ComputeHoldID(change)] {
+			unstated = append(unstated, change)
+		}
+	}
+	// The thief of an earlier root may have revoked the present one.
+	changes := slices.Concat(options.Changes, slices.DeleteFunc(unstated, func(change *wire.TrustChange) bool {
+		return restore.IsSuspension(change) || !c.trust.Members.IsValidChange(change)
+	}), authorities)
 	for _, hold := range list.Holds {
 		isOtherClaimant := func(company string) bool { return !slices.Contains(options.ClearedClaimants, company) }
 		if isCleared(hold.Change) || !slices.ContainsFunc(hold.Claimants, isOtherClaimant) {
@@ -158,7 +165,7 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 		}
 	}
 	for _, id := range options.ClearedIDs {
-		if !isKnownID[id] {
+		if !isKnownID[id] && !isStated[id] { // A repetition names a hold that has ended.
 			return nil, fmt.Errorf("%w: %s has no hold %q", provisioning.ErrInvalidOptions, c.replica.Company, id)
 		}
 	}
@@ -188,6 +195,9 @@ func (c *Company) loadPendingWithdrawals() ([]*wire.TrustChange, error) {
 	if err := errors.Join(err, wire.DecodeBounded(encoded, statement)); err != nil {
 		return nil, fmt.Errorf("%s: %w", c.getPendingPath(), err)
 	}
+	for _, change := range statement.Changes { // v0.4.0 saved those from a disk without a basis, also from a lock.
+		change.Basis = cmp.Or(change.Basis, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)
+	}
 	return statement.Changes, nil
 }
 
@@ -196,7 +206,13 @@ func (c *Company) loadPendingWithdrawals() ([]*wire.TrustChange, error) {
 func (c *Company) savePendingWithdrawals(approved *membership.Restore, source *File, diskChanges []*wire.TrustChange) error {
 	earlier, earlierErr := c.loadPendingWithdrawals()
 	journaled, _, err := c.readJournals(approved.Plan, source, nil)
-	if err := errors.Join(earlierErr, err); err != nil {
+	var confirmedErr error
+	if c.hasMissedRestore(approved.Plan) {
+		var confirmed []*wire.TrustChange
+		confirmed, confirmedErr = c.loadConfirmedWithdrawals(c.genesis.ClusterID, 0)
+		journaled = append(journaled, confirmed...)
+	}
+	if err := errors.Join(earlierErr, err, confirmedErr); err != nil {
 		return err
 	}
 	changes := slices.Concat(earlier, diskChanges, removeRestoredChanges(journaled, approved))

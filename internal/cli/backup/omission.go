@@ -30,8 +30,13 @@ type diskComparison struct {
 	lockErr, writesErr error
 }
 
+// findOwnApproval returns nil if the company has not approved, or has joined since.
 func (c *Company) findOwnApproval(approved *membership.Restore) *wire.RestoreApprovalBody {
-	return approved.Approvals[approved.Plan.Members.FindMember(c.replica.Company)]
+	member := approved.Plan.Members.FindMember(c.replica.Company)
+	if member < 0 {
+		return nil
+	}
+	return approved.Approvals[member]
 }
 
 // awaitsConfirmation reports whether the company's later confirmation can carry change.
@@ -98,23 +103,59 @@ func (d *diskComparison) compareDisk(disk *diskState) error {
 	} else if d.source != nil {
 		d.lockErr = disk.checkLockedBlocks(d.source)
 	}
-	return d.useLockedDisk(disk, func(known mvcc.Reader) (err error) {
+	var err error
+	// The call for the state after the locked blocks is the last, so it determines writesErr and needsSource.
+	d.changes, err = d.listDiskChanges(disk, func(known mvcc.Reader) ([]*wire.TrustChange, error) {
 		d.writesErr = checkLaterWrites(d.replica.DataDirectory, known, sourceSequence)
 		if d.source != nil {
-			d.changes, err = state.ListWithdrawals(d.sourceState, known, d.trust.Members)
-			return err
+			return state.ListWithdrawals(d.sourceState, known, d.trust.Members)
 		}
-		var lastWithdrawal uint64
-		d.changes, lastWithdrawal, err = state.ListLaterWithdrawals(known, plan.Sequence, d.trust.Members)
+		changes, lastWithdrawal, err := state.ListLaterWithdrawals(known, plan.Sequence, d.trust.Members)
 		// Below the plan's sequence, the disk may have replaced the plan's locked blocks.
 		d.needsSource = max(lastWithdrawal, plan.Sequence) > d.coverage.sequence
 		// Only the source shows whether a wrapping key was replaced.
-		d.changes = slices.DeleteFunc(removeRestoredChanges(d.changes, d.approved), func(change *wire.TrustChange) bool {
+		return slices.DeleteFunc(removeRestoredChanges(changes, d.approved), func(change *wire.TrustChange) bool {
 			d.needsSource = d.needsSource || (change.Key != nil && disk.history.getLastSequence() > d.coverage.sequence)
 			return change.Key != nil
-		})
-		return err
+		}), err
 	})
+	return err
+}
+
+// listDiskChanges returns what listChanges finds in the disk's state after its locked blocks. A change is attested if
+// the decided state has it too, and otherwise unverified. It can be called once per disk.
+func (c *Company) listDiskChanges(
+	disk *diskState, listChanges func(known mvcc.Reader) ([]*wire.TrustChange, error),
+) (changes []*wire.TrustChange, err error) {
+	readChanges := func(known mvcc.Reader) (err error) {
+		changes, err = listChanges(known)
+		return err
+	}
+	if err := disk.useDecidedState(readChanges); err != nil {
+		return nil, err
+	}
+	isDecided := buildIDSet(changes)
+	if len(disk.history.lockedBlocks) > 0 {
+		if err := c.useLockedDisk(disk, readChanges); err != nil {
+			return nil, err
+		}
+	}
+	for _, change := range changes {
+		change.Basis = wire.TrustBasis_TRUST_BASIS_UNVERIFIED
+		if isDecided[restore.ComputeHoldID(change)] {
+			change.Basis = wire.TrustBasis_TRUST_BASIS_ATTESTED
+		}
+	}
+	return changes, nil
+}
+
+// buildIDSet returns the set of the hold IDs of changes.
+func buildIDSet(changes []*wire.TrustChange) map[string]bool {
+	ids := map[string]bool{}
+	for _, change := range changes {
+		ids[restore.ComputeHoldID(change)] = true
+	}
+	return ids
 }
 
 func (d *diskComparison) newOmissionError(descriptions []string) error {

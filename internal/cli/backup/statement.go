@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -115,18 +116,24 @@ func (c *Company) readJournals(
 	// A write whose outcome is unknown can be saved until its deadline.
 	earliestNs := sourceTime.Add(-operation.MaxDeadlineDistance).UnixNano() - 2*plan.Parameters.GetMaxClockSkewNs()
 	for index, directory := range append([]string{settings.DataDirectory}, addedDirectories...) {
-		entries, coversSource, err := issuer.NewJournal(directory, plan.PreviousID).ReadEntries(sourceTime)
-		if err == nil && index > 0 && len(entries) == 0 {
-			err = fmt.Errorf("%w: %s holds no journal of cluster %s", membership.ErrInvalidRestore, directory, plan.PreviousID)
-		}
-		if err != nil {
-			return nil, false, err
-		}
-		isComplete = isComplete || coversSource
-		for _, entry := range entries {
-			if entry.Sequence > sequence || (entry.Sequence == 0 && entry.TimeNs >= earliestNs) {
-				changes = append(changes, setBasis(entry.Changes, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)...)
+		entryCount := 0
+		for _, clusterID := range plan.ListEarlierClusterIDs() {
+			entries, coversSource, err := issuer.NewJournal(directory, clusterID).ReadEntries(sourceTime)
+			if err != nil {
+				return nil, false, err
 			}
+			// The issuer has missed the restore of any earlier cluster, whose source is unknown.
+			isMissed := clusterID != plan.PreviousID
+			isComplete, entryCount = isComplete || (coversSource && !isMissed), entryCount+len(entries)
+			for _, entry := range entries {
+				if isMissed || entry.Sequence > sequence || (entry.Sequence == 0 && entry.TimeNs >= earliestNs) {
+					changes = append(changes, setBasis(entry.Changes, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)...)
+				}
+			}
+		}
+		if index > 0 && entryCount == 0 {
+			return nil, false, fmt.Errorf("%w: %s holds no journal of cluster %s",
+				membership.ErrInvalidRestore, directory, plan.PreviousID)
 		}
 	}
 	return slices.DeleteFunc(changes, func(change *wire.TrustChange) bool {
@@ -201,4 +208,20 @@ func ParseRevocation(text string, members *membership.MemberList) (*wire.TrustCh
 	}
 	return nil, fmt.Errorf("%w: revocation is %q, expected the SPIFFE ID of a workload or an operator, "+
 		"or COMPANY:FINGERPRINT of a certificate other than a root", membership.ErrInvalidRestore, text)
+}
+
+// listGrantsOfReturnedCompanies returns the removal of each grant in sourceState that has ended with its grantee's
+// removal, although latest lists that company again. No journal records those.
+func listGrantsOfReturnedCompanies(
+	sourceState mvcc.Reader, sourceMembers, latest *membership.MemberList,
+) (changes []*wire.TrustChange, err error) {
+	returns := restore.FindReturns(sourceMembers, latest)
+	for _, member := range slices.Sorted(maps.Keys(returns)) {
+		removals, err := state.ListForeignGrants(sourceState, member)
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, setBasis(removals, returns[member])...)
+	}
+	return changes, nil
 }

@@ -1,0 +1,62 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/storage/datadir"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// hasMissedRestore reports whether another restore lies between the company's cluster and the one that plan restores.
+func (c *Company) hasMissedRestore(plan *membership.RestorePlan) bool {
+	return c.genesis.ClusterID != plan.PreviousID && slices.Contains(plan.ListEarlierClusterIDs(), c.genesis.ClusterID)
+}
+
+// checkMissedRestore replaces checkPlan if hasMissedRestore holds. Versions of the member list start again at each
+// restore, so the approvers must be the members that the company knows, unless it already trusts the new cluster ID.
+func (c *Company) checkMissedRestore(genesis *membership.Genesis) error {
+	members := genesis.Restore.Plan.Members
+	if members.FindMember(c.replica.Company) < 0 {
+		return fmt.Errorf("%w: %s is not in the plan's member list", membership.ErrInvalidRestore, c.replica.Company)
+	}
+	hasKnownMembers := slices.EqualFunc(members.Members, c.trust.Members.Members, (*wire.Member).EqualVT)
+	if hasKnownMembers || c.trust.ClusterID == genesis.ClusterID {
+		return nil
+	}
+	return fmt.Errorf("%w: %s has missed an earlier restore, and the members have changed since: "+
+		"replace %s by the restored cluster's trust file, from a company that you trust",
+		membership.ErrInvalidRestore, c.replica.Company, c.getTrustPath())
+}
+
+// listMissedWithdrawals returns the revocations and blocks on the disk of a company that has no source to compare it
+// with. Only the source would show a removed grant, so those come from the issuer's journal alone.
+func (c *Company) listMissedWithdrawals(plan *membership.RestorePlan) (changes []*wire.TrustChange, err error) {
+	sequence := plan.Sequence
+	if c.hasMissedRestore(plan) {
+		sequence = 0 // That of the first missed restore's source is unknown.
+	}
+	movedName, movedErr := c.selectMovedData()
+	if movedErr != nil {
+		return nil, movedErr
+	}
+	err = c.useDiskState(movedName, mvcc.Latest, func(disk *diskState) (err error) {
+		changes, err = c.listDiskChanges(disk, func(known mvcc.Reader) ([]*wire.TrustChange, error) {
+			revocations, _, revocationErr := state.ListLaterWithdrawals(known, sequence, plan.Members)
+			blocks, blockErr := state.ListLaterBlocks(known, c.replica.Company, sequence)
+			return append(revocations, blocks...), errors.Join(revocationErr, blockErr)
+		})
+		return err
+	})
+	// An interrupted call leaves the new cluster's directory, and has saved the changes before.
+	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) && !errors.Is(err, datadir.ErrWrongOwner) {
+		return nil, fmt.Errorf("read the withdrawals of trust in %s (to continue without them, move it elsewhere): %w",
+			c.replica.DataDirectory, err)
+	}
+
+	return changes, nil
+}

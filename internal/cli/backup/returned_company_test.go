@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
+	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+func buildStep(change *wire.ClusterChange) *wire.MemberListStep {
+	return &wire.MemberListStep{Sequence: 2, Change: wire.Encode(change)}
+}
+
+// buildReturnSteps returns the removal, the addition and the promotion of member.
+func (c *testCluster) buildReturnSteps(member int) []*wire.MemberListStep {
+	entry := &wire.CompanyEntry{Member: c.genesis.Epoch.Members[member]}
+	return []*wire.MemberListStep{
+		buildStep(&wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: entry.Member.Name}}),
+		buildStep(&wire.ClusterChange{Kind: &wire.ClusterChange_AddMember{AddMember: entry}}),
+		{PromotedMember: uint32(member)},
+	}
+}
+
+func (c *testCluster) applySteps(members *membership.MemberList, steps ...*wire.MemberListStep) *membership.MemberList {
+	for _, step := range steps {
+		var err error
+		members, err = members.ApplyStep(step)
+		require.NoError(c, err)
+	}
+	return members
+}
+
+// No disk and no journal holds the removal of org5.
+func TestRestoreKeepsEndOfGrantsOfReturnedCompany(t *testing.T) {
+	for name, stepCount := range map[string]int{"candidate": 2, "voter": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			const kept = "spiffe://org2.example/"
+			grants := c.buildBlock(nil, c.signGrant(kept, true, false), c.signGrant("spiffe://org5.example/", true, false))
+			c.writeWAL(0, c.buildDecisionRecords(0, grants))
+			sourcePath := c.exportDisk(0, mvcc.Latest)
+			members := c.applySteps(c.genesis.Epoch.MemberList, c.buildReturnSteps(lastMember)[:stepCount]...)
+			for _, member := range quorumMembers {
+				require.NoError(t, config.SaveTrust(c.getPath(member, provisioning.TrustFile), config.NewTrust(c.genesis, members)))
+			}
+			c.planRestore(0, sourcePath).approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
+				require.Equal(t, []string{kept + " read=true write=false"}, c.listAccess(machine))
+			})
+		})
+	}
+}
+
+// It applies every valid sequence of up to five of these steps.
+func TestFindReturnsMissesNoReturnAndAttestsNoOther(t *testing.T) {
+	c := newTestCluster(t)
+	source := c.genesis.Epoch.MemberList
+	moved := &wire.Member{Name: "org4", ClientAddress: "moved.example:1", PeerAddress: "moved.example:2"}
+	steps := append(c.buildReturnSteps(3), c.buildReturnSteps(lastMember)...)
+	steps = append(steps, buildStep(&wire.ClusterChange{Kind: &wire.ClusterChange_SetAddresses{SetAddresses: moved}}))
+	replacing := source.Members[3].CloneVT()
+	replacing.ReplacedCompany = "org5"
+	addition := &wire.ClusterChange_AddMember{AddMember: &wire.CompanyEntry{Member: replacing}}
+	steps = append(steps, buildStep(&wire.ClusterChange{Kind: addition}))
+
+	counts := map[wire.TrustBasis]int{}
+	var checkLists func(latest *membership.MemberList, wasRemoved [lastMember + 1]bool)
+	checkLists = func(latest *membership.MemberList, wasRemoved [lastMember + 1]bool) {
+		returns := restore.FindReturns(source, latest)
+		for member := range latest.Members {
+			wasRemoved[member] = wasRemoved[member] || latest.IsRemoved(member)
+			counts[returns[member]]++
+			if wasRemoved[member] && !latest.IsRemoved(member) {
+				require.Contains(t, returns, member, "%v", latest.Members)
+			} else {
+				require.NotEqual(t, wire.TrustBasis_TRUST_BASIS_ATTESTED, returns[member])
+			}
+		}
+		if latest.Version < 3 {
+			require.NotContains(t, returns, 0)
+		}
+		for _, step := range steps {
+			if next, err := latest.ApplyStep(step); err == nil && next.Version <= 5 {
+				checkLists(next, wasRemoved)
+			}
+		}
+	}
+	checkLists(source, [lastMember + 1]bool{})
+	require.Positive(t, counts[wire.TrustBasis_TRUST_BASIS_ATTESTED])
+	require.Positive(t, counts[wire.TrustBasis_TRUST_BASIS_UNVERIFIED])
+}
