@@ -1,6 +1,6 @@
 # A design for a damaged WAL, key file or OWNER
 
-**Not implemented**, and not reviewed. `TestClusterOutlastsFlippedBitInMoreThanFaultCountLogs` still shows the bug: any damage to these files moves the disk aside.
+**Not implemented.** [Mirrors](../storage/1450-mirrors-of-the-wal-and-keys.md) fixed the bug instead. Before them, any damage to these files moved the disk aside.
 
 ## WAL
 

@@ -137,19 +137,23 @@ func TestClusterRestartsAndReplacesCorruptDisk(t *testing.T) {
 	for _, running := range c.replicas {
 		require.NoError(t, running.stop())
 	}
-	segments, err := filepath.Glob(filepath.Join(c.Companies[3].Replica.DataDirectory, "current", "wal", "*.wal"))
+	segments, err := filepath.Glob(filepath.Join(c.Companies[3].Replica.DataDirectory, "current", "wal", "*"))
 	require.NoError(t, err)
 	require.NotEmpty(t, segments)
-	content, err := os.ReadFile(segments[0])
-	require.NoError(t, err)
-	copy(content[100:], "damage")
-	require.NoError(t, os.WriteFile(segments[0], content, 0o600))
+	for _, path := range segments { // The mirrors lose the same bytes.
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		copy(content[100:], "damage")
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
 
 	for member := range memberCount {
 		c.startReplica(member, replica.NewDependencies())
 	}
 	c.requireValue("saved")
 	require.NoError(t, c.WaitUntilReady(c.ctx))
+	require.DirExists(t, filepath.Join(c.Companies[3].Replica.DataDirectory, "corrupt-1"))
+	c.waitForMember(3, func(status client.MemberStatus) bool { return status.Counters["disk.damaged_files"] == 1 })
 	require.NoError(t, c.replicas[0].stop())
 	c.requireRoundTrip("needs the recovered replica")
 }

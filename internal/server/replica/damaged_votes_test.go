@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"context"
 	"path/filepath"
 	"testing"
 	"time"
@@ -9,9 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/replica"
+	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile/disktest"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestClusterOutlastsFlippedBitInEveryKeyAndOwnerFile(t *testing.T) {
@@ -33,21 +33,50 @@ func TestClusterOutlastsFlippedBitInEveryKeyAndOwnerFile(t *testing.T) {
 	c.requireRoundTrip("later")
 }
 
-func TestClusterOutlastsFlippedBitInMoreThanFaultCountLogs(t *testing.T) {
-	c := startCluster(t, time.Hour)
+// requireRepairAtStart flips a bit in the matching files of more than f stopped replicas, and starts them together.
+func (c *testCluster) requireRepairAtStart(patterns ...string) {
 	c.requireRoundTrip("saved")
-	affected := []int{2, 3}
-	for _, member := range affected {
-		require.NoError(t, c.replicas[member].stop())
-		paths, err := filepath.Glob(filepath.Join(c.Companies[member].Replica.DataDirectory, "current/wal/*.wal"))
-		require.NoError(t, err)
-		disktest.FlipBit(t, vfs.Default, paths[0], 50)
+	damagedCounts := map[int]uint64{2: 0, 3: 0}
+	for member := range damagedCounts {
+		require.NoError(c.t, c.replicas[member].stop())
+		for _, pattern := range patterns {
+			paths, err := filepath.Glob(filepath.Join(c.Companies[member].Replica.DataDirectory, "current", pattern))
+			require.NoError(c.t, err)
+			require.NotEmpty(c.t, paths)
+			for _, path := range paths {
+				disktest.FlipBit(c.t, vfs.Default, path, 50)
+				damagedCounts[member]++
+			}
+		}
 	}
-	for _, member := range affected {
+	for member := range damagedCounts {
 		c.startReplica(member, replica.NewDependencies())
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, 3*time.Second)
-	defer cancel()
-	_, err := c.session.Put(ctx, "org1/default/later", []byte("value"))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	c.requireValue("saved")
+	c.requireRoundTrip("later")
+	for member, count := range damagedCounts {
+		require.NoDirExists(c.t, filepath.Join(c.Companies[member].Replica.DataDirectory, "corrupt-1"))
+		c.waitForMember(member, func(status client.MemberStatus) bool {
+			return status.Counters["disk.damaged_files"] == count
+		})
+	}
+}
+
+func TestClusterOutlastsFlippedBitInMoreThanFaultCountLogs(t *testing.T) {
+	startCluster(t, time.Hour).requireRepairAtStart("wal/*.wal")
+}
+
+func TestClusterOutlastsFlippedBitInKeyAndOwnerFilesOfStoppedReplicas(t *testing.T) {
+	startCluster(t, time.Hour).requireRepairAtStart("keys/*.key", "OWNER")
+}
+
+func TestRunningReplicaRepairsItsWAL(t *testing.T) {
+	c := startCluster(t, time.Hour)
+	c.requireRoundTrip("saved")
+	paths, err := filepath.Glob(filepath.Join(c.Companies[3].Replica.DataDirectory, "current/wal/*.wal"))
+	require.NoError(t, err)
+	expected := disktest.MustReadFile(t, vfs.Default, paths[0])[:100]
+	require.NoError(t, diskfile.OverwriteFile(vfs.Default, paths[0], make([]byte, len(expected))))
+	require.NoError(t, c.replicas[3].stop()) // It scrubs once more.
+	require.Equal(t, expected, disktest.MustReadFile(t, vfs.Default, paths[0])[:len(expected)])
 }

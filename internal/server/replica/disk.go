@@ -96,6 +96,7 @@ func (r *replica) openOrMoveAside(settings *config.Replica, dependencies Depende
 		return nil, fmt.Errorf("%w; moving it aside failed: %w", err, moveErr)
 	}
 	r.monitor.logWarning("the disk is corrupt and was moved aside; the replica recovers from its peers", "moved_path", movedPath, "error", err)
+	r.monitor.incrementCounter(damagedFileCounter)
 	nodeConfig.IsDiskDamaged = true
 	return r.openNodeOnce(settings, dependencies, nodeConfig)
 }
@@ -146,6 +147,7 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 	if d.wal, nodeConfig.Records, err = directory.OpenWAL(); err != nil {
 		return nil, err
 	}
+	r.repairFiles(d, nil)
 	if d.store, err = directory.OpenStore(r.monitor.logger); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/storage/wal"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -160,7 +161,8 @@ func (c *testCluster) requireVerifiableCheckpoint() {
 }
 
 func isWALRead(operation errorfs.Op) bool {
-	return strings.HasSuffix(operation.Path, ".wal") && (operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt)
+	isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+	return isRead && (strings.HasSuffix(operation.Path, ".wal") || wal.IsMirror(operation.Path))
 }
 
 func TestUnreadableDiskStaysInPlaceIfItCannotBeMarked(t *testing.T) {

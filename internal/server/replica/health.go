@@ -117,6 +117,9 @@ func (r *replica) addHealth(report *wire.StatusReport, status node.Status, now t
 	if status.Damage.IsDamaged() {
 		report.Alarms = append(report.Alarms, "its state is damaged and not repaired yet (C7)")
 	}
+	if r.isWALDamaged.Load() {
+		report.Alarms = append(report.Alarms, "its WAL is damaged, and a restart would cost its disk (C7)")
+	}
 	if report.IsDiskFull {
 		report.Alarms = append(report.Alarms, "its disk is full (C6)")
 	}

@@ -112,9 +112,11 @@ func (c statusCollector) collectDamage(sink metricSink, damage node.DamageStatus
 	addCounter := func(name, help string, value uint64) {
 		sink.addMetric(prometheus.CounterValue, name, help, float64(value), nil)
 	}
-	sink.addGauge("state_damaged", "1 while damage to the state waits for its repair (C7).", convertFlag(damage.IsDamaged()))
-	damageCount := c.monitor.copyCounters()["notice."+string(node.NoticeStateDamaged)]
-	addCounter("state_damage_total", "Times that the replica has found damage to its state.", damageCount)
+	isDamaged := damage.IsDamaged() || c.isWALDamaged.Load()
+	sink.addGauge("state_damaged", "1 while damage to the state or the WAL is not repaired (C7).", convertFlag(isDamaged))
+	counters := c.monitor.copyCounters()
+	addCounter("state_damage_total", "Times that the replica has found damage to its data directory.",
+		counters["notice."+string(node.NoticeStateDamaged)]+counters[damagedFileCounter])
 	addCounter("scrubbed_chunks_total", "Chunks that the scrub has verified.", damage.ScrubbedChunkCount)
 	addCounter("scrub_passes_total", "Times that the scrub has reached the last chunk.", damage.ScrubPassCount)
 	if store := c.store.Load(); store != nil {

@@ -59,6 +59,8 @@ type replica struct {
 	// isRunning reports that the node loop answers statusRequests.
 	isRunning, isLeaving, isIssuerReachable atomic.Bool
 	store                                   atomic.Pointer[kvstore.Store]
+	// isWALDamaged reports that the last scrub has found a frame that a segment and its mirror have both lost.
+	isWALDamaged atomic.Bool
 
 	walWriter          *walWriter
 	lanes              [node.LaneCount]*workQueue[node.Job]
@@ -230,7 +232,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	}
 	workers.Go(func() { disk.store.RunErasure(ctx) })
 	workers.Go(func() { disk.store.RunFileScrub(ctx) })
-	workers.Go(func() { r.scrubDirectory(ctx, disk.directory) })
+	workers.Go(func() { r.scrubDirectory(ctx, disk) })
 	workers.Go(func() { r.reportPositions(ctx) })
 	if isAwaitingIssuers {
 		workers.Go(func() { r.waitForAllIssuers(ctx) })

@@ -119,7 +119,7 @@ func (d *Directory) initializeLayout(owner Owner) error {
 }
 
 func (d *Directory) pinOwner(owner Owner) error {
-	stored, version, err := readOwner(d.fileSystem, d.path)
+	stored, version, err := d.readOwner()
 	if errors.Is(err, fs.ErrNotExist) {
 		names, err := d.fileSystem.List(d.path)
 		if err != nil {
@@ -145,24 +145,33 @@ func encodeOwner(owner Owner, version uint32) []byte {
 	return diskfile.EncodeEnvelope(ownerMagic, version, append(owner.ClusterID[:], owner.Member...))
 }
 
-func readOwner(fileSystem vfs.FS, currentPath string) (owner Owner, version uint32, err error) {
-	data, err := diskfile.ReadFile(fileSystem, fileSystem.PathJoin(currentPath, ownerFileName))
-	if err != nil {
-		return Owner{}, 0, err
-	}
+func (d *Directory) readOwner() (owner Owner, version uint32, err error) {
+	_, err = d.readMirroredFile(d.joinPath(ownerFileName), func(content []byte) (err error) {
+		owner, version, err = decodeOwner(content)
+		return err
+	})
+	return owner, version, err
+}
+
+func decodeOwner(data []byte) (Owner, uint32, error) {
 	payload, version, _, err := diskfile.DecodeEnvelopeUpTo(ownerMagic, ownerVersion, data)
 	if err != nil {
 		return Owner{}, 0, fmt.Errorf("%s: %w", ownerFileName, err)
 	}
-	if len(payload) < len(owner.ClusterID) {
+	if len(payload) < len(wire.Digest{}) {
 		return Owner{}, 0, fmt.Errorf("%w: %s has %d payload bytes", diskfile.ErrCorrupt, ownerFileName, len(payload))
 	}
-	return Owner{ClusterID: wire.Digest(payload), Member: string(payload[len(owner.ClusterID):])}, version, nil
+	return Owner{ClusterID: wire.Digest(payload), Member: string(payload[len(wire.Digest{}):])}, version, nil
+}
+
+// inspectDirectory returns the subdirectory name of the data directory at path for reads, without its lock.
+func inspectDirectory(fileSystem vfs.FS, path, name string) *Directory {
+	return &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, name)}
 }
 
 // ReadClusterID returns the cluster that the current data of the data directory at path belongs to.
 func ReadClusterID(fileSystem vfs.FS, path string) (wire.Digest, error) {
-	owner, _, err := readOwner(fileSystem, fileSystem.PathJoin(path, currentDirectoryName))
+	owner, _, err := inspectDirectory(fileSystem, path, currentDirectoryName).readOwner()
 	return owner.ClusterID, err
 }
 
@@ -173,11 +182,10 @@ func (d *Directory) UpgradeFormat() error {
 	}
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
-	content := encodeOwner(d.owner, ownerVersion)
-	if err := diskfile.WriteFileAtomically(d.fileSystem, d.joinPath(ownerFileName), content); err != nil {
+	if err := d.writeMirroredFile(d.joinPath(ownerFileName), encodeOwner(d.owner, ownerVersion)); err != nil {
 		return err
 	}
-	d.version, d.fileContents[d.joinPath(ownerFileName)] = ownerVersion, content
+	d.version = ownerVersion
 	return nil
 }
 

@@ -63,13 +63,14 @@ func TestMoveAsideKeepsCorruptDataAndLeavesEmptyDisk(t *testing.T) {
 		require.NoError(t, directory.Close())
 
 		damage(directory.joinPath(ownerFileName))
+		damage(directory.joinPath(ownerFileName + mirrorSuffix))
 		_, err = OpenDirectory(vfs.Default, path, testOwner)
 		require.ErrorIs(t, err, diskfile.ErrCorrupt)
 		movedPath, err := MoveAside(vfs.Default, path)
 		require.NoError(t, err)
 		names, err := vfs.Default.List(movedPath + "/" + keyDirectoryName)
 		require.NoError(t, err)
-		require.Len(t, names, 1)
+		require.Len(t, names, 2)
 	}
 }
 
@@ -80,22 +81,29 @@ func TestSigningKeyFileIsPrivateCheckedAndOverwritten(t *testing.T) {
 	require.Error(t, directory.SaveSigningKey(SigningKey{}))
 	key := buildSigningKey(7)
 	publicKey := key.PrivateKey[ed25519.SeedSize:]
-	path := directory.getKeyPath(publicKey)
+	keyPath := directory.getKeyPath(publicKey)
+	linkPaths := map[string]string{
+		keyPath:                directory.joinPath("link"),
+		keyPath + mirrorSuffix: directory.joinPath("mirror-link"),
+	}
 	require.NoError(t, directory.SaveSigningKey(key))
-	info, err := os.Stat(path)
-	require.NoError(t, err)
-	require.Equal(t, os.FileMode(0o600), info.Mode())
-
-	disktest.FlipBit(t, vfs.Default, path, 30)
+	var info os.FileInfo
+	for path, linkPath := range linkPaths {
+		info, err = os.Stat(path)
+		require.NoError(t, err)
+		require.Equal(t, os.FileMode(0o600), info.Mode())
+		disktest.FlipBit(t, vfs.Default, path, 30)
+		require.NoError(t, os.Link(path, linkPath))
+	}
 	_, err = directory.LoadSigningKeys()
 	require.ErrorIs(t, err, diskfile.ErrCorrupt)
 
-	linkPath := directory.joinPath("link")
-	require.NoError(t, os.Link(path, linkPath))
 	require.NoError(t, directory.EraseSigningKey(publicKey))
 	require.NoError(t, directory.EraseSigningKey(publicKey))
-	require.NoFileExists(t, path)
-	require.Equal(t, make([]byte, info.Size()), disktest.MustReadFile(t, vfs.Default, linkPath))
+	for path, linkPath := range linkPaths {
+		require.NoFileExists(t, path)
+		require.Equal(t, make([]byte, info.Size()), disktest.MustReadFile(t, vfs.Default, linkPath))
+	}
 }
 
 func TestSigningKeysSurvivePowerCutAtEveryOperation(t *testing.T) {
@@ -123,8 +131,11 @@ func TestSigningKeysSurvivePowerCutAtEveryOperation(t *testing.T) {
 		}
 		slices.Sort(generations)
 		require.Contains(t, expectedAfterStep[image.CompletedSteps:min(image.CompletedSteps+2, len(expectedAfterStep))], generations)
+		damagedPaths, err := directory.ScrubFiles()
+		require.NoError(t, err)
+		require.Empty(t, damagedPaths)
 		names, err := image.Disk.List(directory.joinPath(keyDirectoryName))
 		require.NoError(t, err)
-		require.Len(t, names, len(keys))
+		require.Len(t, names, 2*len(keys))
 	}
 }

@@ -47,7 +47,11 @@ func CloneDirectory(fileSystem vfs.FS, path, movedName, outputPath string) error
 			}
 		}
 	}
-	return vfs.Copy(fileSystem, fileSystem.PathJoin(source, ownerFileName), fileSystem.PathJoin(output, ownerFileName))
+	owner, version, err := inspectDirectory(fileSystem, path, cmp.Or(movedName, currentDirectoryName)).readOwner()
+	if err != nil {
+		return err
+	}
+	return diskfile.OverwriteFile(fileSystem, fileSystem.PathJoin(output, ownerFileName), encodeOwner(owner, version))
 }
 
 // ListMovedNames returns the subdirectories that MoveAside has created in the data directory at path.
@@ -63,16 +67,15 @@ func ListMovedNames(fileSystem vfs.FS, path string) ([]string, error) {
 // HasKeyAfterMove reports whether the current data of the closed data directory at path holds publicKey, and the data
 // of movedName a readable key, but neither that one nor a later generation. It would if the current data were a copy from before the move.
 func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte) bool {
-	current := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, currentDirectoryName)}
+	current := inspectDirectory(fileSystem, path, currentDirectoryName)
 	key, _, err := current.readSigningKey(current.getKeyPath(publicKey))
 	if err != nil {
 		return false
 	}
-	moved := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, movedName)}
-	names, _ := fileSystem.List(moved.joinPath(keyDirectoryName)) // The damage may include the keys.
+	moved := inspectDirectory(fileSystem, path, movedName)
+	movedPaths, _, _ := moved.listKeyFiles() // The damage may include the keys.
 	hasReadableKey := false
-	for _, name := range names {
-		movedPath := moved.joinPath(keyDirectoryName, name)
+	for _, movedPath := range movedPaths {
 		movedKey, _, err := moved.readSigningKey(movedPath)
 		if movedPath == moved.getKeyPath(publicKey) || err == nil && movedKey.Generation > key.Generation {
 			return false
@@ -84,15 +87,15 @@ func HasKeyAfterMove(fileSystem vfs.FS, path, movedName string, publicKey []byte
 
 // HasOnlyKeysBefore reports whether the data of movedName holds keys, which are all readable and precede generation.
 func HasOnlyKeysBefore(fileSystem vfs.FS, path, movedName string, generation uint64) bool {
-	moved := &Directory{fileSystem: fileSystem, path: fileSystem.PathJoin(path, movedName)}
-	names, _ := fileSystem.List(moved.joinPath(keyDirectoryName)) // The damage may include the keys.
-	for _, name := range names {
-		key, _, err := moved.readSigningKey(moved.joinPath(keyDirectoryName, name))
+	moved := inspectDirectory(fileSystem, path, movedName)
+	movedPaths, _, _ := moved.listKeyFiles() // The damage may include the keys.
+	for _, movedPath := range movedPaths {
+		key, _, err := moved.readSigningKey(movedPath)
 		if err != nil || key.Generation >= generation {
 			return false
 		}
 	}
-	return len(names) > 0
+	return len(movedPaths) > 0
 }
 
 // ReplaceDirectory gives the closed data directory at path the data of the closed one at

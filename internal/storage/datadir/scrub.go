@@ -1,8 +1,8 @@
 package datadir
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -10,22 +10,26 @@ import (
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 )
 
-// ScrubFiles rewrites from memory the owner file and each loaded or saved key file, if it is damaged. The next start
-// would otherwise move all data aside. It is safe for concurrent use.
-func (d *Directory) ScrubFiles() (repairedPaths []string, err error) {
+// ScrubFiles rewrites from memory the owner file, each loaded or saved key file and their mirrors, if they are damaged
+// or missing. It returns the damaged ones, even if their repair has failed. It is safe for concurrent use.
+func (d *Directory) ScrubFiles() (damagedPaths []string, err error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
 	for _, path := range slices.Sorted(maps.Keys(d.fileContents)) {
-		fileErr := diskfile.VerifyEnvelopeOnDisk(d.fileSystem, path, d.fileContents[path])
-		if errors.Is(fileErr, diskfile.ErrCorrupt) {
-			// In place, so that no copy of a key outlasts its erasure.
-			if fileErr = diskfile.OverwriteFile(d.fileSystem, path, d.fileContents[path]); fileErr == nil {
-				repairedPaths = append(repairedPaths, path)
+		for _, filePath := range []string{path, path + mirrorSuffix} {
+			diskfile.DropCachedFile(d.fileSystem, filePath)
+			content, fileErr := diskfile.ReadFile(d.fileSystem, filePath)
+			if isDamage(fileErr) || (fileErr == nil && !bytes.Equal(content, d.fileContents[path])) {
+				// A crash or an earlier release can leave a file without a mirror.
+				if filePath == path || !errors.Is(fileErr, fs.ErrNotExist) {
+					damagedPaths = append(damagedPaths, filePath)
+				}
+				fileErr = d.rewriteFile(filePath, d.fileContents[path])
+			}
+			if !errors.Is(fileErr, fs.ErrNotExist) { // An operator may have removed the directory.
+				err = errors.Join(err, fileErr)
 			}
 		}
-		if fileErr != nil && !errors.Is(fileErr, fs.ErrNotExist) { // An operator may have removed the directory.
-			err = errors.Join(err, fmt.Errorf("scrub %s: %w", path, fileErr))
-		}
 	}
-	return repairedPaths, err
+	return damagedPaths, err
 }

@@ -44,85 +44,105 @@ func (d *Directory) SaveSigningKey(key SigningKey) error {
 	defer d.fileMutex.Unlock()
 	payload := slices.Concat(binary.LittleEndian.AppendUint64(nil, key.Generation), key.PrivateKey.Seed(), wire.Encode(key.Chain))
 	path := d.getKeyPath(key.PrivateKey[ed25519.SeedSize:])
-	content := diskfile.EncodeEnvelope(keyMagic, diskfile.FormatVersion, payload)
-	if err := diskfile.WriteFileAtomically(d.fileSystem, path, content); err != nil {
-		return err
-	}
-	d.fileContents[path] = content
-	return nil
+	return d.writeMirroredFile(path, diskfile.EncodeEnvelope(keyMagic, diskfile.FormatVersion, payload))
 }
 
 // LoadSigningKeys returns all keys, ordered by public key. It erases what an interrupted save or
-// erase has left.
+// erase has left. ScrubFiles repairs a file whose key came from its mirror.
 func (d *Directory) LoadSigningKeys() ([]SigningKey, error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
-	names, err := d.fileSystem.List(d.joinPath(keyDirectoryName))
+	keyPaths, temporaryPaths, err := d.listKeyFiles()
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(names)
-	var keys []SigningKey
-	for _, name := range names {
-		path := d.joinPath(keyDirectoryName, name)
-		switch {
-		case strings.HasSuffix(name, diskfile.TemporarySuffix):
-			if err := d.eraseFile(path); err != nil {
-				return nil, err
-			}
-		case strings.HasSuffix(name, keySuffix):
-			key, content, err := d.readSigningKey(path)
-			if err != nil {
-				return nil, fmt.Errorf("signing key file %s: %w", path, err)
-			}
-			keys, d.fileContents[path] = append(keys, key), content
+	for _, path := range temporaryPaths {
+		if err := d.eraseFile(path); err != nil {
+			return nil, err
 		}
+	}
+	var keys []SigningKey
+	for _, path := range keyPaths {
+		key, content, err := d.readSigningKey(path)
+		if err != nil {
+			return nil, fmt.Errorf("signing key file %s: %w", path, err)
+		}
+		keys, d.fileContents[path] = append(keys, key), content
 	}
 	// A killed process may have renamed a key file without syncing the directory.
 	return keys, diskfile.SyncDirectory(d.fileSystem, d.joinPath(keyDirectoryName))
 }
 
-func (d *Directory) readSigningKey(path string) (key SigningKey, data []byte, err error) {
-	data, err = diskfile.ReadFile(d.fileSystem, path)
-	if err != nil {
-		return SigningKey{}, nil, err
+// listKeyFiles returns the sorted paths of the key files, even of those with only a mirror, and the temporary files.
+func (d *Directory) listKeyFiles() (keyPaths, temporaryPaths []string, err error) {
+	names, err := d.fileSystem.List(d.joinPath(keyDirectoryName))
+	for _, name := range names {
+		switch path := d.joinPath(keyDirectoryName, strings.TrimSuffix(name, mirrorSuffix)); {
+		case strings.HasSuffix(path, keySuffix):
+			keyPaths = append(keyPaths, path)
+		case strings.HasSuffix(path, diskfile.TemporarySuffix):
+			temporaryPaths = append(temporaryPaths, path)
+		}
 	}
+	slices.Sort(keyPaths)
+	return slices.Compact(keyPaths), temporaryPaths, err
+}
+
+func (d *Directory) readSigningKey(path string) (key SigningKey, data []byte, err error) {
+	data, err = d.readMirroredFile(path, func(content []byte) (err error) {
+		key, err = decodeSigningKey(content)
+		return err
+	})
+	return key, data, err
+}
+
+func decodeSigningKey(data []byte) (SigningKey, error) {
 	payload, _, err := diskfile.DecodeEnvelope(keyMagic, data)
 	if err != nil {
-		return SigningKey{}, nil, err
+		return SigningKey{}, err
 	}
 	const chainOffset = generationBytes + ed25519.SeedSize
 	chain := new(wire.CertificateChain)
 	if len(payload) < chainOffset || chain.UnmarshalVT(payload[chainOffset:]) != nil {
-		return SigningKey{}, nil, fmt.Errorf("%w: payload is malformed", diskfile.ErrCorrupt)
+		return SigningKey{}, fmt.Errorf("%w: payload is malformed", diskfile.ErrCorrupt)
 	}
 	privateKey := ed25519.NewKeyFromSeed(payload[generationBytes:chainOffset])
-	return SigningKey{PrivateKey: privateKey, Chain: chain, Generation: binary.LittleEndian.Uint64(payload)}, data, nil
+	return SigningKey{PrivateKey: privateKey, Chain: chain, Generation: binary.LittleEndian.Uint64(payload)}, nil
 }
 
 // EraseSigningKey durably overwrites and removes a key (M2). An absent key is not an error.
 func (d *Directory) EraseSigningKey(publicKey []byte) error {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
-	// The rename comes first, or a crash would leave a key file that looks corrupt.
 	path := d.getKeyPath(publicKey)
 	clear(d.fileContents[path])
 	delete(d.fileContents, path)
-	if err := diskfile.RenameDurably(d.fileSystem, path, path+diskfile.TemporarySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, filePath := range []string{path + mirrorSuffix, path} {
+		// The rename comes first, or a crash would leave a key file that looks corrupt.
+		err := diskfile.RenameDurably(d.fileSystem, filePath, filePath+diskfile.TemporarySuffix)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := d.eraseFile(filePath + diskfile.TemporarySuffix); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) overwriteWithZeros(path string) error {
+	info, err := d.fileSystem.Stat(path)
+	if err != nil {
 		return err
 	}
-	return d.eraseFile(path + diskfile.TemporarySuffix)
+	return diskfile.OverwriteFile(d.fileSystem, path, make([]byte, info.Size()))
 }
 
 func (d *Directory) eraseFile(path string) error {
-	info, err := d.fileSystem.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
 	// A copy-on-write file system needs space for the zeros, and would not overwrite the key anyway.
-	if err := diskfile.OverwriteFile(d.fileSystem, path, make([]byte, info.Size())); err != nil && !errors.Is(err, diskfile.ErrDiskFull) {
+	if err := d.overwriteWithZeros(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil && !errors.Is(err, diskfile.ErrDiskFull) {
 		return err
 	}
 	if err := diskfile.RemoveIfPresent(d.fileSystem, path); err != nil {

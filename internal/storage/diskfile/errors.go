@@ -16,8 +16,8 @@ import (
 
 // Error classes. A format that this build does not read is wire.ErrFormatVersion.
 var (
-	// ErrCorrupt reports damage to synced data. The state is repaired (C7); for other files, the remedy is
-	// MoveAside and recovery (C5).
+	// ErrCorrupt reports damage to synced data. The state is repaired from peers, and other files from their
+	// mirrors (C7). If that fails, the remedy is MoveAside and recovery (C5).
 	ErrCorrupt = mvcc.ErrCorrupt
 	// ErrUnreadable is an ErrCorrupt that the disk reports, and that may therefore end.
 	ErrUnreadable = fmt.Errorf("%w: the disk cannot read it", ErrCorrupt)

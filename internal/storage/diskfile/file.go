@@ -7,7 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"math"
 	"syscall"
 	"time"
 
@@ -99,18 +98,33 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return data, ReadAt(file, data, 0)
 }
 
-// VerifyEnvelopeOnDisk returns ErrCorrupt unless the synced file at path starts with a valid envelope that has the
-// magic of expected. It bypasses the page cache.
-func VerifyEnvelopeOnDisk(fileSystem vfs.FS, path string, expected []byte) error {
-	if file, err := fileSystem.Open(path); err == nil { // Otherwise ReadFile fails too.
+// SalvageFile is ReadFile, but beside ErrUnreadable it returns the readable pages, with zeros in place of the others.
+func SalvageFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	const pageBytes = 4 << 10
+	data, readErr := ReadFile(fileSystem, path)
+	if !errors.Is(readErr, ErrUnreadable) {
+		return data, readErr
+	}
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for offset := 0; offset < len(data); offset += pageBytes {
+		page := data[offset:min(offset+pageBytes, len(data))]
+		if _, err := file.ReadAt(page, int64(offset)); err != nil {
+			clear(page)
+		}
+	}
+	return data, readErr
+}
+
+// DropCachedFile makes the next read of the synced file at path bypass the page cache.
+func DropCachedFile(fileSystem vfs.FS, path string) {
+	if file, err := fileSystem.Open(path); err == nil { // Otherwise that read fails too.
 		DropCachedPages(file)
 		_ = file.Close()
 	}
-	data, err := ReadFile(fileSystem, path)
-	if err == nil {
-		_, _, _, err = DecodeEnvelopeUpTo(string(expected[:magicBytes]), math.MaxUint32, data)
-	}
-	return err
 }
 
 // ReadAt fills data from offset. It returns ErrUnreadable if the disk keeps reporting EIO, as it does for a bad sector

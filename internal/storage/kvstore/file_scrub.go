@@ -57,10 +57,7 @@ func (s *Store) expireUnlinkedFiles() error {
 
 func (s *Store) scrubIndexFile(number uint64) error {
 	// The next start may follow a reboot, so the copy in the page cache proves nothing.
-	if file, err := s.files.fileSystem.Open(s.files.getPath(number, indexFileSuffix)); err == nil {
-		diskfile.DropCachedPages(file)
-		_ = file.Close()
-	}
+	diskfile.DropCachedFile(s.files.fileSystem, s.files.getPath(number, indexFileSuffix))
 	_, damage := s.files.readIndexFile(number)
 	if !errors.Is(damage, diskfile.ErrCorrupt) {
 		return nil

@@ -33,6 +33,8 @@ func encodeFrameHeader(salt segmentSalt, payload []byte) []byte {
 	return diskfile.AppendChecksum(binary.LittleEndian.AppendUint32(header, diskfile.ComputeChecksum(payload)))
 }
 
+func encodeSyncMarker(salt segmentSalt) []byte { return encodeFrameHeader(salt, nil) }
+
 func appendFrame(output []byte, salt segmentSalt, records []*wire.Record) []byte {
 	start := len(output)
 	output = append(output, make([]byte, frameHeaderBytes)...)
@@ -87,15 +89,24 @@ type segmentContent struct {
 	unmarkedFrame []byte
 }
 
-func decodeSegment(data []byte, firstIndex uint64) (segmentContent, error) {
+// decodeSalt returns the salt in a segment's envelope, and the offset of its first frame.
+func decodeSalt(data []byte) (segmentSalt, int, error) {
 	salt, offset, err := diskfile.DecodeEnvelope(segmentMagic, data)
+	if err != nil {
+		return segmentSalt{}, 0, err
+	}
+	if len(salt) != saltBytes {
+		return segmentSalt{}, 0, fmt.Errorf("%w: salt has %d bytes, expected %d", diskfile.ErrCorrupt, len(salt), saltBytes)
+	}
+	return segmentSalt(salt), offset, nil
+}
+
+func decodeSegment(data []byte, firstIndex uint64) (segmentContent, error) {
+	salt, offset, err := decodeSalt(data)
 	if err != nil {
 		return segmentContent{}, err
 	}
-	if len(salt) != saltBytes {
-		return segmentContent{}, fmt.Errorf("%w: salt has %d bytes, expected %d", diskfile.ErrCorrupt, len(salt), saltBytes)
-	}
-	content := segmentContent{salt: segmentSalt(salt)}
+	content := segmentContent{salt: salt}
 	for {
 		payload := decodeFrame(data[offset:], content.salt)
 		if len(payload) == 0 {

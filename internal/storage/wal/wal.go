@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,7 @@ import (
 
 const (
 	segmentSuffix = ".wal"
+	spareSuffix   = segmentSuffix + diskfile.TemporarySuffix
 	// maxSpareCount bounds the truncated segment files that are kept for reuse. Overwriting allocated
 	// blocks changes no metadata, which makes fdatasync cheap.
 	maxSpareCount = 4
@@ -33,14 +35,17 @@ const (
 	fullFrameBytes = 16 << 20
 )
 
-// WAL is the write-ahead log. It belongs to one goroutine at a time.
+// WAL is the write-ahead log. Scrub and TakeRepairedPaths may run concurrently with its other methods.
 type WAL struct {
 	fileSystem         vfs.FS
 	path               string
 	preallocationBytes int
-	// firstIndexes names the segments, oldest first.
-	firstIndexes []uint64
-	sparePaths   []string
+
+	mutex sync.Mutex
+	// segments lists the segments, oldest first.
+	segments      []segmentExtent
+	sparePaths    []string
+	repairedPaths []string
 	// creationTimes has, by current path, the files that this process has created.
 	creationTimes map[string]time.Time
 	// active is the last segment, or nil in an empty WAL.
@@ -53,71 +58,96 @@ type WAL struct {
 	pendingCloses   sync.WaitGroup
 }
 
+// segmentExtent names a segment, and has the end of its synced frames.
+type segmentExtent struct {
+	firstIndex uint64
+	endOffset  int
+}
+
 type segmentWriter struct {
-	file      vfs.File
+	file vfs.File
+	// mirror is nil unless it has all frames up to endOffset.
+	mirror    vfs.File
 	salt      segmentSalt
 	endOffset int64
 	fileBytes int64
 }
 
-// Open returns the WAL in the existing directory at path and its records, oldest first, all of which are durable. It drops a torn
-// final write, and returns ErrCorrupt for damage to anything that was synced (C4).
+// Open returns the WAL in the existing directory at path and its records, oldest first, all of which are durable. It
+// drops a torn final write, and repairs a damaged segment from its mirror. It returns ErrCorrupt for other damage to
+// anything that was synced (C4).
 func Open(fileSystem vfs.FS, path string) (*WAL, []*wire.Record, error) {
 	w := &WAL{fileSystem: fileSystem, path: path, preallocationBytes: defaultPreallocationBytes, creationTimes: map[string]time.Time{}}
-	if err := w.listFiles(); err != nil {
+	segments, err := w.loadSegments()
+	if err != nil {
 		return nil, nil, err
+	} else if len(segments) == 0 {
+		return w, nil, nil
+	}
+	if err := w.resumeSegments(segments); err != nil {
+		return nil, nil, errors.Join(err, w.Close())
 	}
 	var records []*wire.Record
-	var content segmentContent
-	for _, firstIndex := range w.firstIndexes {
-		path := w.getSegmentPath(firstIndex)
-		if len(records) > 0 && firstIndex != w.lastIndex+1 {
-			return nil, nil, fmt.Errorf("%w: WAL segment %s follows record %d", diskfile.ErrCorrupt, path, w.lastIndex)
-		}
-		data, err := diskfile.ReadFile(w.fileSystem, path)
-		if err == nil {
-			content, err = decodeSegment(data, firstIndex)
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("WAL segment %s: %w", path, err)
-		}
-		records = append(records, content.records...)
-		w.lastIndex = records[len(records)-1].Index
+	for _, segment := range segments {
+		records = append(records, segment.records...)
 	}
-	if len(records) > 0 {
-		if err := w.resumeSegment(content); err != nil {
-			return nil, nil, errors.Join(err, w.Close())
-		}
-	}
+	w.lastIndex = records[len(records)-1].Index
 	return w, records, nil
 }
 
-func (w *WAL) getSegmentPath(firstIndex uint64) string {
-	return w.fileSystem.PathJoin(w.path, fmt.Sprintf("%020d%s", firstIndex, segmentSuffix))
+func (w *WAL) getSegmentPath(firstIndex uint64) string { return w.getPath(firstIndex, segmentSuffix) }
+
+func (w *WAL) getPath(firstIndex uint64, suffix string) string {
+	return w.fileSystem.PathJoin(w.path, fmt.Sprintf("%020d%s", firstIndex, suffix))
 }
 
-func (w *WAL) listFiles() error {
+// listFiles returns the first indexes of the segments and of the mirrors, in ascending order, and sets sparePaths.
+func (w *WAL) listFiles() (segmentIndexes, mirrorIndexes []uint64, err error) {
 	names, err := w.fileSystem.List(w.path)
-	if err != nil {
-		return err
-	}
 	slices.Sort(names)
 	for _, name := range names {
 		path := w.fileSystem.PathJoin(w.path, name)
-		if strings.HasSuffix(name, segmentSuffix+diskfile.TemporarySuffix) {
+		digits, _, _ := strings.Cut(name, ".")
+		index, _ := strconv.ParseUint(digits, 10, 64) // After an error, path equals neither path of index.
+		switch {
+		case path == w.getSegmentPath(index):
+			segmentIndexes = append(segmentIndexes, index)
+		case path == w.getMirrorPath(index):
+			mirrorIndexes = append(mirrorIndexes, index)
+		case strings.HasSuffix(name, spareSuffix):
 			w.sparePaths = append(w.sparePaths, path)
-		} else if index, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil && path == w.getSegmentPath(index) {
-			w.firstIndexes = append(w.firstIndexes, index)
+		}
+	}
+	return segmentIndexes, mirrorIndexes, err
+}
+
+// resumeSegments repairs the files of segments, and reopens the last one.
+func (w *WAL) resumeSegments(segments []*loadedSegment) error {
+	for _, segment := range segments {
+		w.segments = append(w.segments, segmentExtent{firstIndex: segment.firstIndex, endOffset: segment.endOffset})
+		if err := w.repairSegment(segment); err != nil {
+			return err
+		}
+	}
+	// Its sync of the directory also makes the removal of a mirror's end marker durable.
+	if err := w.resumeSegment(segments[len(segments)-1].segmentContent); err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		if err := w.restoreMirror(segment); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+func (w *WAL) getLastSegment() *segmentExtent { return &w.segments[len(w.segments)-1] }
+
 // resumeSegment reopens the last segment. A killed process may have left its name or its last frame
 // in the page cache only, so both are synced. After a failed sync Linux keeps that frame in clean pages,
 // which no later sync writes, so it is first written again.
 func (w *WAL) resumeSegment(content segmentContent) (err error) {
-	if w.active, err = openSegmentWriter(w.fileSystem, w.getSegmentPath(w.firstIndexes[len(w.firstIndexes)-1])); err != nil {
+	if w.active, err = openSegmentWriter(w.fileSystem, w.getSegmentPath(w.getLastSegment().firstIndex)); err != nil {
 		return err
 	}
 	w.active.salt = content.salt
@@ -136,6 +166,8 @@ func (w *WAL) resumeSegment(content segmentContent) (err error) {
 // After ErrDiskFull, call Append again with the same records, which more may follow. After ErrFatal,
 // every call fails.
 func (w *WAL) Append(records []*wire.Record) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if w.failure != nil {
 		return w.failure
 	}
@@ -182,10 +214,13 @@ func (w *WAL) writeFrame(records []*wire.Record) (err error) {
 	} else {
 		err = w.writeRecords(w.active, nil, records)
 	}
-	if err == nil {
-		w.lastIndex = records[len(records)-1].Index
+	if err != nil {
+		return err
 	}
-	return err
+	extent := w.getLastSegment()
+	startOffset := extent.endOffset
+	w.lastIndex, extent.endOffset = records[len(records)-1].Index, int(w.active.endOffset)
+	return w.active.writeMirror(w.buffer[:extent.endOffset-startOffset], startOffset)
 }
 
 // startSegment writes the header and the first frame to a spare or new file, then renames it.
@@ -207,11 +242,18 @@ func (w *WAL) startSegment(records []*wire.Record) error {
 		return errors.Join(err, segment.file.Close())
 	}
 	previous := w.active
-	w.active, w.sparePaths, w.firstIndexes = segment, w.sparePaths[1:], append(w.firstIndexes, records[0].Index)
-	if previous == nil {
+	w.active, w.sparePaths = segment, w.sparePaths[1:]
+	w.segments = append(w.segments, segmentExtent{firstIndex: records[0].Index})
+	segment.mirror, err = w.openMirror(records[0].Index)
+	return errors.Join(err, diskfile.ClassifyFatalError(previous.closeFiles()))
+}
+
+// closeFiles accepts a nil writer.
+func (s *segmentWriter) closeFiles() error {
+	if s == nil {
 		return nil
 	}
-	return diskfile.ClassifyFatalError(previous.file.Close())
+	return errors.Join(s.closeMirror(), s.file.Close())
 }
 
 func (w *WAL) renameFile(oldPath, newPath string) error {
@@ -235,7 +277,7 @@ func openSegmentWriter(fileSystem vfs.FS, path string) (*segmentWriter, error) {
 	return &segmentWriter{file: file, fileBytes: info.Size()}, nil
 }
 
-// writeRecords writes prefix and one frame at the segment's end, and syncs them.
+// writeRecords writes prefix and one frame at the segment's end, and syncs them. w.buffer then starts with them.
 func (w *WAL) writeRecords(segment *segmentWriter, prefix []byte, records []*wire.Record) error {
 	data := appendFrame(append(w.buffer[:0], prefix...), segment.salt, records)
 	endOffset := segment.endOffset + int64(len(data))
@@ -261,7 +303,7 @@ func (s *segmentWriter) syncUpTo(endOffset int64) error {
 		return diskfile.ClassifyFatalError(err)
 	}
 	s.endOffset = endOffset
-	if _, err := s.file.WriteAt(encodeFrameHeader(s.salt, nil), endOffset); !diskfile.IsDiskFull(err) {
+	if _, err := s.file.WriteAt(encodeSyncMarker(s.salt), endOffset); !diskfile.IsDiskFull(err) {
 		return diskfile.ClassifyFatalError(err)
 	}
 	return nil
@@ -270,40 +312,56 @@ func (s *segmentWriter) syncUpTo(endOffset int64) error {
 // Truncate removes the segments whose records are all below index, but never the last one. It also
 // works on a full disk.
 func (w *WAL) Truncate(index uint64) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	// Each removal is synced before the next, or a crash could leave a gap.
-	for w.failure == nil && len(w.firstIndexes) > 1 && w.firstIndexes[1] <= index {
-		w.failure = w.removeSegment(w.getSegmentPath(w.firstIndexes[0]))
-		w.firstIndexes = w.firstIndexes[1:]
+	for w.failure == nil && len(w.segments) > 1 && w.segments[1].firstIndex <= index {
+		w.failure = w.removeSegment(w.segments[0].firstIndex)
+		w.segments = w.segments[1:]
 	}
 	return w.failure
 }
 
-func (w *WAL) removeSegment(path string) error {
+func (w *WAL) removeSegment(firstIndex uint64) error {
+	if err := w.removeFile(w.getMirrorPath(firstIndex)); err != nil {
+		return err
+	}
+	path := w.getSegmentPath(firstIndex)
 	if len(w.sparePaths) < maxSpareCount && !w.isRetryExpected && time.Since(w.creationTimes[path]) < maxReusedFileAge {
 		err := w.renameFile(path, path+diskfile.TemporarySuffix)
-		if !errors.Is(err, diskfile.ErrDiskFull) {
+		if !errors.Is(err, diskfile.ErrDiskFull) && !errors.Is(err, fs.ErrNotExist) {
 			w.sparePaths = append(w.sparePaths, path+diskfile.TemporarySuffix)
 			return err
 		}
 	}
 	delete(w.creationTimes, path)
-	// The kernel frees the pages and blocks at the last close, which takes milliseconds that no append should wait for.
-	if file, err := w.fileSystem.Open(path); err == nil {
-		defer func() { w.pendingCloses.Go(func() { _ = file.Close() }) }()
-	}
-	if err := w.fileSystem.Remove(path); err != nil {
-		return diskfile.ClassifyFatalError(err)
+	if err := w.removeFile(path); err != nil {
+		return err
 	}
 	return diskfile.SyncDirectory(w.fileSystem, w.path)
 }
 
+// removeFile removes a file, if it exists, without syncing the directory.
+func (w *WAL) removeFile(path string) error {
+	// The kernel frees the pages and blocks at the last close, which takes milliseconds that no append should wait for.
+	if file, err := w.fileSystem.Open(path); err == nil {
+		defer func() { w.pendingCloses.Go(func() { _ = file.Close() }) }()
+	}
+	if err := w.fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return diskfile.ClassifyFatalError(err)
+	}
+	return nil
+}
+
 // Close closes the WAL. Every appended record is already durable.
-func (w *WAL) Close() error {
+func (w *WAL) Close() (err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.pendingCloses.Wait()
 	active := w.active
-	w.active, w.failure = nil, diskfile.ErrClosed
-	if active == nil {
-		return nil
+	if active != nil && w.failure == nil {
+		err = active.writeMirror(encodeSyncMarker(active.salt), int(active.endOffset))
 	}
-	return active.file.Close()
+	w.active, w.failure = nil, diskfile.ErrClosed
+	return errors.Join(err, active.closeFiles())
 }

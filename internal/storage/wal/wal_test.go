@@ -192,7 +192,7 @@ func TestWALDetectsMissingSegment(t *testing.T) {
 	fileSystem := createDirectory(t, vfs.NewMem())
 	wal, _ := openWAL(t, fileSystem)
 	require.NoError(t, wal.Append(buildRecords(1, 12, 10)))
-	require.NoError(t, fileSystem.Remove(wal.getSegmentPath(6)))
+	require.NoError(t, errors.Join(fileSystem.Remove(wal.getSegmentPath(6)), fileSystem.Remove(wal.getMirrorPath(6))))
 	_, _, err := Open(fileSystem, testPath)
 	require.ErrorIs(t, err, diskfile.ErrCorrupt)
 }
@@ -226,7 +226,7 @@ func TestWALRejectsIndexGapsAndBoundsItsFiles(t *testing.T) {
 	require.NoError(t, wal.Truncate(1000))
 	names, err := fileSystem.List(wal.path)
 	require.NoError(t, err)
-	require.Len(t, names, 1+maxSpareCount)
+	require.Len(t, names, 2+maxSpareCount) // The last segment has a mirror.
 	require.NoError(t, wal.Close())
 	require.ErrorIs(t, wal.Append(nil), diskfile.ErrClosed)
 	_, records := openWAL(t, fileSystem)

@@ -46,6 +46,7 @@ func checkFileModes(t *testing.T, book *runbook) {
 		"company/keys/operator.pem", "company/keys/enrollment.pem", "company/keys/issuer-authority.pem", "company/keys/issuer-wrapping-key.pem",
 		"heptad-issuer/keys/issuer-authority.pem", "heptad-issuer/keys/issuer-wrapping-key.pem",
 		"heptad-replica/keys/enrollment.pem", "signing key", "signing key",
+		"signing key", "signing key", // Their mirrors.
 	}, keyFiles)
 	for _, name := range []string{"company", "heptad-replica", "heptad-issuer"} {
 		info, err := os.Stat(c.getPath(name))
