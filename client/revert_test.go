@@ -1,7 +1,9 @@
 package client_test
 
 import (
-	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/importexport"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // rollBackTestKey is `kv rollback --at` for testKey.
@@ -26,15 +29,19 @@ func (c *testCluster) rollBackTestKey(session *client.Session, targetTime time.T
 
 func TestRollbackWaitsForBulkExpiry(t *testing.T) {
 	t.Parallel()
-	const batchCount = 16 // The timers of these keys take more blocks than a rollback retries after conflicts.
+	const keyCount, versionCount = 2, 500
 	c := startCluster(t)
 	owner, expiryTime := c.openOperator(0), time.Now().Add(time.Minute)
-	for batch := range batchCount {
-		puts := make([]client.Operation, client.MaxTransactionOperations)
-		for index := range puts {
-			puts[index] = client.NewPut(fmt.Sprintf("org1/default/bulk/%d-%d", batch, index), nil).WithExpiry(expiryTime)
-		}
-		c.requireWritten(owner.Commit(c.ctx, puts...))
+	// Each expiry rewrites this metadata, so the timers take more blocks than a rollback retries after conflicts.
+	update := client.MetadataUpdate{SetCustomMetadata: map[string]string{}}
+	for index := range wire.MaxMetadataEntryCount {
+		update.SetCustomMetadata[strconv.Itoa(index)] = strings.Repeat("x", wire.MaxMetadataValueBytes)
+	}
+	for index := range keyCount {
+		key := "org1/default/bulk/" + strconv.Itoa(index)
+		put := client.NewPut(key, nil).WithExpiry(expiryTime).WithoutPruning()
+		puts := slices.Repeat([]client.Operation{put}, versionCount)
+		c.requireWritten(owner.Commit(c.ctx, append(puts, client.NewUpdateMetadata(key, update))...))
 	}
 	c.requirePut(owner, "correct")
 	targetTime := c.requireValue(owner, "correct").CreatedAt
