@@ -31,6 +31,13 @@ type AccessChange struct {
 // ChangeAccess is CreateNamespace, Grant and RevokeGrant for any number of scopes, in few writes. It validates the whole
 // change before the first. It is not atomic: after an error, repeat the call.
 func (s *Session) ChangeAccess(ctx context.Context, change AccessChange) error {
+	_, err := runWrites(ctx, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, s.changeAccess(ctx, change)
+	})
+	return err
+}
+
+func (s *Session) changeAccess(ctx context.Context, change AccessChange) error {
 	var grants, removals []*wire.Operation
 	var innerScopes []string
 	companiesByScope, members := map[string][]string{}, s.client.trust.getMembers()
@@ -108,14 +115,30 @@ func (s *Session) createMissingNamespaces(ctx context.Context, namespaces []stri
 	return err
 }
 
-// writeAccessBatches commits operations in order, and returns the last write's result. It skips the creation of an
-// existing namespace and the removal of an absent grant, and waits for the company's rates.
+// writeAccessBatches commits operations in order, in as many transactions as they need, and returns the last result.
 func (s *Session) writeAccessBatches(
 	ctx context.Context, operations []*wire.Operation, batchTimeout time.Duration,
 ) (result WriteResult, err error) {
-	retries := connpool.NewRetryGate()
 	for batchSize := accessBatchSize; len(operations) > 0; {
 		batch := operations[:min(len(operations), batchSize)]
+		switch result, err = s.writeAccessBatch(ctx, batch, batchTimeout); {
+		case err == nil:
+			operations = operations[len(batch):]
+		case errors.Is(err, ErrTooMuchWork) && len(batch) > 1:
+			batchSize = len(batch) / 2
+		default:
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+// writeAccessBatch commits operations atomically. It skips the creation of an existing namespace and the removal of an
+// absent grant, and waits for the company's rates. batchTimeout bounds each attempt with its waits.
+func (s *Session) writeAccessBatch(
+	ctx context.Context, operations []*wire.Operation, batchTimeout time.Duration,
+) (result WriteResult, err error) {
+	for batch, retries := slices.Clone(operations), connpool.NewRetryGate(); len(batch) > 0; {
 		batchContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
 		err = retries.RunRequest(batchContext, 0, ErrRateLimited, func() (err error) {
 			result, err = s.writeDescribedOperations(batchContext, describeAccessOperation, batch)
@@ -125,16 +148,10 @@ func (s *Session) writeAccessBatches(
 		failed := batch[result.FailedOperationIndex]
 		isRedundant := (failed.GetCreateNamespace() != nil && errors.Is(err, ErrConflict)) ||
 			(failed.GetRemoveGrant() != nil && errors.Is(err, ErrNotFound))
-		switch {
-		case err == nil:
-			operations = operations[len(batch):]
-		case isRedundant:
-			operations = slices.Delete(operations, result.FailedOperationIndex, result.FailedOperationIndex+1)
-		case errors.Is(err, ErrTooMuchWork) && len(batch) > 1:
-			batchSize = len(batch) / 2
-		default:
+		if !isRedundant {
 			return result, err
 		}
+		batch = slices.Delete(batch, result.FailedOperationIndex, result.FailedOperationIndex+1)
 	}
 	return result, nil
 }

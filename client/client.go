@@ -7,8 +7,8 @@
 // was sent ends after two minutes at the latest.
 //
 // A write that fails with [ErrOutcomeUnknown] may have been applied. After any other error but
-// [ErrDeferred], it was not and never will be. [Session.RewrapDataKeys] consists of several writes, and
-// keeps the wraps that it saved before an error.
+// [ErrDeferred], it was not and never will be. A method of several writes that fails after one of them
+// returns a [PartialWriteError], or another error that matches [ErrOutcomeUnknown].
 package client
 
 import (

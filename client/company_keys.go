@@ -39,8 +39,12 @@ func (s *Session) RewrapDataKeysWithTimeout(ctx context.Context, namespace strin
 			return 0, fmt.Errorf("%w: recovery key: %w", ErrInvalid, err)
 		}
 	}
-	if err = wrapper.saveWraps(ctx); err == nil && wrapper.skippedCount > 0 {
-		err = fmt.Errorf("%s: skipped %d of %d data key versions: %w", namespace, wrapper.skippedCount, wrapper.versionCount, wrapper.firstSkipErr)
-	}
-	return wrapper.versionCount - wrapper.remainingCount - wrapper.skippedCount, err
+	return runWrites(ctx, func(ctx context.Context) (uint64, error) {
+		err := wrapper.saveWraps(ctx)
+		if err == nil && wrapper.skippedCount > 0 {
+			err = fmt.Errorf("%s: skipped %d of %d data key versions: %w",
+				namespace, wrapper.skippedCount, wrapper.versionCount, wrapper.firstSkipErr)
+		}
+		return wrapper.versionCount - wrapper.remainingCount - wrapper.skippedCount, err
+	})
 }

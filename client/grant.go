@@ -184,16 +184,22 @@ func (s *Session) GrantWithTimeout(
 		defer cancel()
 		return s.writeOperations(ctx, scope, operations...)
 	}
-	if isInnerScope(scope) {
-		if err := s.prepareScopes(ctx, []string{scope}, batchTimeout); err != nil {
-			return WriteResult{}, err
-		}
-	}
 	openings := make([]accessOpening, len(operations))
 	for index, company := range companies {
 		openings[index] = accessOpening{company: company, grantees: []string{grants[index].Grantee}, isNewGrant: true}
 	}
-	return s.writeAccessChange(ctx, scope, batchTimeout, operations, func(*wire.Namespace) []accessOpening { return openings })
+	return runWrites(ctx, func(ctx context.Context) (WriteResult, error) {
+		if isInnerScope(scope) {
+			if err := s.checkInnerGrant(ctx, scope, operations, companies, batchTimeout); err != nil {
+				return WriteResult{}, err
+			}
+			if err := s.prepareScopes(ctx, []string{scope}, batchTimeout); err != nil {
+				return WriteResult{}, err
+			}
+		}
+		getOpenings := func(*wire.Namespace) []accessOpening { return openings }
+		return s.writeAccessChange(ctx, scope, batchTimeout, operations, getOpenings)
+	})
 }
 
 // RevokeGrant removes the grant on exactly scope to exactly grantee, or returns ErrNotFound. Later writes use a data

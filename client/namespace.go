@@ -1,12 +1,9 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -62,54 +59,6 @@ func buildNamespaceCreation(namespace string) *wire.Operation {
 	return &wire.Operation{Kind: &wire.Operation_CreateNamespace{CreateNamespace: &wire.CreateNamespace{Namespace: namespace}}}
 }
 
-// DeleteNamespace deletes a namespace, or a scope inside one, with all its grants, blocks and data keys. It returns
-// ErrConflict if a key there has not been purged. A company's namespace "default" cannot be deleted.
-func (s *Session) DeleteNamespace(ctx context.Context, namespace string) (WriteResult, error) {
-	scope, err := NormalizeScope(namespace)
-	if err != nil {
-		return WriteResult{}, err
-	}
-	name, err := operation.ParseScope(scope)
-	switch {
-	case err != nil:
-		return WriteResult{}, newInvalidError(err)
-	case scope == name.Company+"/"+operation.DefaultNamespace:
-		return WriteResult{}, fmt.Errorf("%s: %w: a company's default namespace cannot be deleted", scope, ErrInvalid)
-	case !isInnerScope(scope) && !s.isOwnerOperator(scope):
-		return WriteResult{}, fmt.Errorf("%s: %w: only an operator of %s can delete it", scope, ErrDenied, name.Company)
-	}
-	// Execution checks this too, but many grants are removed in earlier writes.
-	if err := s.checkScopeEmpty(ctx, scope); err != nil {
-		return WriteResult{}, err
-	}
-	grants, err := s.ListGrants(ctx, GrantFilter{Scope: scope})
-	if err != nil {
-		return WriteResult{}, err
-	}
-	operations := make([]*wire.Operation, len(grants))
-	for index, grant := range grants {
-		if operations[index], err = s.client.trust.buildGrantRemoval(grant.Scope, grant.Grantee); err != nil {
-			return WriteResult{}, err
-		}
-	}
-	deletion := &wire.Operation{Kind: &wire.Operation_DeleteScope{DeleteScope: &wire.DeleteScope{Scope: scope}}}
-	return s.writeAccessBatches(ctx, slices.Concat(operations, []*wire.Operation{deletion}), 0)
-}
-
-func (s *Session) checkScopeEmpty(ctx context.Context, scope string) error {
-	prefix := operation.ConvertToKeyOrPrefix(scope)
-	if !strings.HasSuffix(prefix, "/") {
-		if _, err := s.GetMetadata(ctx, scope); !errors.Is(err, ErrNotFound) {
-			return cmp.Or(err, fmt.Errorf("%s: %w: the key exists; purge it first", scope, ErrConflict))
-		}
-		return nil
-	}
-	for key, err := range s.List(ctx, prefix, ListOptions{IsRecursive: true, IncludesDeleted: true, Limit: 1}) {
-		return cmp.Or(err, fmt.Errorf("%s: %w: it is not empty; purge %s and its other keys first", scope, ErrConflict, key))
-	}
-	return nil
-}
-
 // BlockIdentity denies a SPIFFE ID or prefix access to a namespace, whatever its grants. Later writes use
 // a data key that a company whose grants are all blocked does not get.
 func (s *Session) BlockIdentity(ctx context.Context, namespace, id string) (WriteResult, error) {
@@ -135,13 +84,16 @@ func (s *Session) UnblockIdentityWithTimeout(ctx context.Context, namespace, id 
 		return WriteResult{}, err
 	}
 	unblock := &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: &wire.SetBlock{Namespace: namespace, Principal: id}}}
-	return s.writeAccessChange(ctx, namespace, batchTimeout, []*wire.Operation{unblock}, func(record *wire.Namespace) []accessOpening {
+	prepareOpenings := func(record *wire.Namespace) []accessOpening {
 		record.BlockedPrincipals = slices.DeleteFunc(record.BlockedPrincipals, func(blocked string) bool { return blocked == id })
 		opening := accessOpening{company: company}
 		for _, grant := range record.Grants {
 			opening.grantees = append(opening.grantees, grant.Principal)
 		}
 		return []accessOpening{opening}
+	}
+	return runWrites(ctx, func(ctx context.Context) (WriteResult, error) {
+		return s.writeAccessChange(ctx, namespace, batchTimeout, []*wire.Operation{unblock}, prepareOpenings)
 	})
 }
 

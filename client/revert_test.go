@@ -18,11 +18,8 @@ import (
 
 // rollBackTestKey is `kv rollback --at` for testKey.
 func (c *testCluster) rollBackTestKey(session *client.Session, targetTime time.Time) (outcome importexport.Outcome) {
-	importer := &importexport.Importer{
-		Store:      importexport.Store{Session: session, Prefix: testKey + "/", Timeout: testTimeout},
-		OnOutcome:  func(reported importexport.Outcome) { outcome = reported },
-		OnKeyCount: func(int) {},
-	}
+	importer := newImporter(session, testKey+"/")
+	importer.OnOutcome = func(reported importexport.Outcome) { outcome = reported }
 	require.NoError(c.t, importer.RollBack(c.ctx, importexport.Revert{Name: testKey}, targetTime))
 	return outcome
 }

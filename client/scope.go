@@ -45,12 +45,16 @@ func (s *Session) ListScopes(ctx context.Context, scope string) iter.Seq2[string
 	})
 }
 
+func buildScopeCreation(scope string) *wire.Operation {
+	return &wire.Operation{Kind: &wire.Operation_CreateScope{CreateScope: &wire.CreateScope{Scope: scope}}}
+}
+
 // prepareScopes precedes the grants on prefixes and keys. Once a scope exists, every put there is under its own data key,
 // so one pass over its values suffices (S6).
 func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeout time.Duration) error {
 	operations := make([]*wire.Operation, len(scopes))
 	for index, scope := range scopes {
-		operations[index] = &wire.Operation{Kind: &wire.Operation_CreateScope{CreateScope: &wire.CreateScope{Scope: scope}}}
+		operations[index] = buildScopeCreation(scope)
 	}
 	if _, err := s.writeAccessBatches(ctx, operations, batchTimeout); err != nil {
 		return err
@@ -97,6 +101,8 @@ type reencryption struct {
 	scope        string
 	batchTimeout time.Duration
 	retries      connpool.RetryGate
+	// isDryRun only checks that each of those keys has room for another version.
+	isDryRun bool
 }
 
 func (r *reencryption) saveValues(ctx context.Context) error {
@@ -162,6 +168,9 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 		byteCount += len(result.value.Ciphertext)
 		return false
 	})
+	if r.isDryRun {
+		return r.session.checkRoomForCopies(ctx, results)
+	}
 	if len(results) > 1 && byteCount > reencryptionBatchBytes {
 		return ErrResultTooLarge
 	}
@@ -184,11 +193,7 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 	return err
 }
 
-// buildEqualPut returns a put of the current value that keeps its expiry and prunes no version.
+// buildEqualPut returns a copy of the current value. It keeps the import ID, so a later import continues the key.
 func buildEqualPut(current GetResult) Operation {
-	put := NewPut(current.Key, current.Value).WithExpectedVersion(current.CurrentVersion).WithoutPruning()
-	if !current.ExplicitExpiry.IsZero() {
-		return put.WithExpiry(current.ExplicitExpiry)
-	}
-	return put.WithDefaultExpiry(current.DeletionTime)
+	return NewCopy(current.Key, current.Secret).WithExpectedVersion(current.CurrentVersion).WithImportID(current.ImportID)
 }

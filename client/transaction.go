@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -66,12 +67,19 @@ func (s *Session) commitOperations(ctx context.Context, operations []Operation, 
 			return WriteResult{FailedOperationIndex: transaction.failedIndex}, err
 		}
 		hasOnlyInstalls := maySeparateInstalls && transaction.separateInstalls()
-		result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&transaction.message), IsData: true})
+		submit := s.submitRequest
+		if hasOnlyInstalls { // An unused data key changes nothing for the caller.
+			submit = s.submitUntrackedRequest
+		}
+		result, recorded, err := submit(ctx, connpool.Payload{Transaction: wire.Encode(&transaction.message), IsData: true})
 		if err != nil {
 			return WriteResult{}, fmt.Errorf("%s: %w", operations[0].key, err)
 		}
 		if hasOnlyInstalls && recorded.Code == wire.Code_CODE_QUOTA_EXCEEDED {
 			maySeparateInstalls = false // The other operations may free more than the installs add.
+			return WriteResult{}, errStaleDataKey
+		}
+		if transaction.hasLostRace(recorded) {
 			return WriteResult{}, errStaleDataKey
 		}
 		if recorded.Code != wire.Code_CODE_OK {
@@ -143,6 +151,8 @@ type encryptedTransaction struct {
 	// failedIndex is the caller's operation for which encryptOperations has failed.
 	failedIndex int
 	keys        []writeKey
+	// versionConditions are the steps that addVersionConditions has added.
+	versionConditions []*wire.Operation
 	// awaitedKeys are those for which the attempt has called dataKeyCache.startFetch.
 	awaitedKeys []issuerapi.DataKeyName
 }
@@ -187,12 +197,23 @@ func (t *encryptedTransaction) separateInstalls() bool {
 	return true
 }
 
+// hasLostRace reports that a step failed which the attempt has derived from its own reads, and the next may not need.
+func (t *encryptedTransaction) hasLostRace(recorded *wire.Result) bool {
+	if recorded.Code == wire.Code_CODE_OK || int(recorded.FailedOperationIndex) >= len(t.message.Operations) {
+		return false
+	}
+	step := t.message.Operations[recorded.FailedOperationIndex]
+	isScopeDeleted := recorded.Code == wire.Code_CODE_NAMESPACE_NOT_FOUND &&
+		isInnerScope(step.GetInstallDataKey().GetNamespace())
+	return isScopeDeleted || (recorded.Code == wire.Code_CODE_CONFLICT && slices.Contains(t.versionConditions, step))
+}
+
 func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation) {
 	t.message.Operations, t.sourceIndexes = append(t.message.Operations, step), append(t.sourceIndexes, sourceIndex)
 }
 
 func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedTransaction, operations []Operation, namespaces []string, initial initialVersions) error {
-	if err := s.checkVersionLimits(ctx, operations); err != nil {
+	if err := s.addVersionConditions(ctx, transaction, operations); err != nil {
 		return err
 	}
 	check := keyCheck{session: s, transaction: transaction, operations: operations, namespaces: namespaces, scopes: namespaces}
@@ -212,10 +233,11 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 		}
 		key := transaction.findKey(check.scopes[index])
 		if key.name.Version == 0 {
-			var err error
-			if *key, err = s.prepareWriteKey(ctx, *key, initial, transaction); err != nil {
-				return err
+			prepared, err := s.prepareWriteKey(ctx, *key, initial, transaction)
+			if err != nil {
+				return s.convertWriteKeyError(ctx, *key, err)
 			}
+			*key = prepared
 			if key.install != nil {
 				transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_InstallDataKey{InstallDataKey: key.install}})
 			}
@@ -237,8 +259,31 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 	return nil
 }
 
+// convertWriteKeyError returns errStaleDataKey in place of err if the inner scope of checked was deleted since the
+// check, and perhaps created again. The put then belongs under another data key.
+func (s *Session) convertWriteKeyError(ctx context.Context, checked writeKey, err error) error {
+	if !isInnerScope(checked.name.Namespace) || errors.Is(err, errStaleDataKey) || ctx.Err() != nil {
+		return err
+	}
+	record, readErr := s.readNamespace(ctx, checked.name.Namespace)
+	isReplaced := readErr == nil && !bytes.Equal(record.GetDataKeyStatus().GetCommitment(), checked.status.GetCommitment())
+	if isReplaced || errors.Is(readErr, ErrNotFound) {
+		return errStaleDataKey
+	}
+	return err
+}
+
 // submitRequest returns a recorded outcome, whatever its code.
 func (s *Session) submitRequest(ctx context.Context, payload connpool.Payload) (WriteResult, *wire.Result, error) {
+	result, recorded, err := s.submitUntrackedRequest(ctx, payload)
+	recordOutcome(ctx, recorded, err)
+	return result, recorded, err
+}
+
+// submitUntrackedRequest is submitRequest for a request that no WriteTracker should count.
+func (s *Session) submitUntrackedRequest(
+	ctx context.Context, payload connpool.Payload,
+) (WriteResult, *wire.Result, error) {
 	if err := checkPayloadSize(len(payload.Transaction)); err != nil {
 		return WriteResult{}, nil, err
 	}

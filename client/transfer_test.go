@@ -43,16 +43,17 @@ func TestSnapshotRepeatsRateLimitedReadOfCommitments(t *testing.T) {
 // The first error of an import cancels its other transactions, whose keys then get no outcome.
 func TestImportKnowsOfTransactionThatWasCanceledAfterItsSend(t *testing.T) {
 	c := startCluster(t)
-	importEntry := func(ctx context.Context, member int) (*importexport.Importer, error) {
+	importEntry := func(ctx context.Context, member int) (*client.WriteTracker, error) {
+		ctx, writes := client.TrackWrites(ctx)
 		importer := &importexport.Importer{
 			Store:     importexport.Store{Session: c.openOperator(member), Prefix: "org1/default/", Timeout: testTimeout},
 			OnOutcome: func(outcome importexport.Outcome) { t.Errorf("unexpected outcome for %s", outcome.Key) },
 		}
-		return importer, importer.ImportEntries(ctx, []secretfile.Entry{{Name: fmt.Sprint(member), Value: []byte("value")}})
+		return writes, importer.ImportEntries(ctx, []secretfile.Entry{{Name: fmt.Sprint(member), Value: []byte("value")}})
 	}
-	importer, err := importEntry(c.ctx, 1)
+	writes, err := importEntry(c.ctx, 1)
 	require.ErrorIs(t, err, client.ErrDenied)
-	require.False(t, importer.MayHaveWritten())
+	require.False(t, writes.MayHaveWritten())
 
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
@@ -60,7 +61,7 @@ func TestImportKnowsOfTransactionThatWasCanceledAfterItsSend(t *testing.T) {
 		cancel()
 		return nil
 	}), allMembers...)
-	importer, err = importEntry(ctx, 0)
+	writes, err = importEntry(ctx, 0)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-	require.True(t, importer.MayHaveWritten())
+	require.True(t, writes.MayHaveWritten())
 }

@@ -20,13 +20,58 @@ func TestFirstGrantPrunesNoVersionAtLimitBeforeSwitch(t *testing.T) {
 	for range wire.MaxVersionCount / batchSize {
 		c.requireWritten(owner.Commit(c.ctx, slices.Repeat([]client.Operation{put}, batchSize)...))
 	}
+	before := c.describeNamespace(owner, scopeNamespace, "")
 	_, err := owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionRead))
 	require.ErrorContains(t, err, key)
+	require.ErrorIs(t, err, client.ErrInvalid)
+	require.Equal(t, before, c.describeNamespace(owner, scopeNamespace, ""))
 	_, err = owner.GetVersion(c.ctx, key, 1)
 	require.NoError(t, err)
 
 	c.requireWritten(owner.Put(c.ctx, key, nil))
 	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionRead)))
+}
+
+// startClusterNearVersionLimit returns a cluster under protocol version 1, in which testKey has room for one version.
+func startClusterNearVersionLimit(t *testing.T) (c *testCluster, owner *client.Session, put client.Operation) {
+	c, put = startCluster(t), client.NewPut(testKey, nil).WithoutPruning()
+	c.SetRules(rules.Base)
+	owner = c.openOperator(0)
+	for range 3 {
+		c.requireWritten(owner.Commit(c.ctx, slices.Repeat([]client.Operation{put}, (wire.MaxVersionCount-1)/3)...))
+	}
+	return c, owner, put
+}
+
+func TestPutWithoutPruningCountsConcurrentPutsBeforeSwitch(t *testing.T) {
+	t.Parallel()
+	c, owner, put := startClusterNearVersionLimit(t)
+	_, err := owner.Commit(c.ctx, put, put)
+	require.ErrorIs(t, err, client.ErrInvalid)
+
+	info, err := owner.GetNamespace(c.ctx, scopeNamespace)
+	require.NoError(t, err)
+	other := &wire.Put{Key: testKey, Ciphertext: []byte{1}, DataKeyVersion: info.DataKeyVersion, KeepsVersions: true}
+	c.runBeforeReply(func(query *wire.Query) bool { return query.GetDataKeyStatus() != nil }, func() {
+		c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: &wire.Operation_Put{Put: other}})
+	})
+	_, err = owner.Commit(c.ctx, put)
+	require.ErrorIs(t, err, client.ErrInvalid)
+	_, err = owner.GetVersion(c.ctx, testKey, 1)
+	require.NoError(t, err)
+}
+
+func TestWriterThatCannotCountVersionsPrunesNoneBeforeSwitch(t *testing.T) {
+	t.Parallel()
+	c, owner, put := startClusterNearVersionLimit(t)
+	writer := c.openWorkload(0)
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grantTo(writer, client.PermissionPut)))
+	c.requireWritten(writer.Commit(c.ctx, put))
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grantTo(writer, client.PermissionWrite)))
+	_, err := writer.Commit(c.ctx, put)
+	require.ErrorIs(t, err, client.ErrRejected)
+	_, err = owner.GetVersion(c.ctx, testKey, 1)
+	require.NoError(t, err)
 }
 
 func TestDefaultExpiryOfDeletedVersionIsEstimatedBeforeSwitch(t *testing.T) {

@@ -31,12 +31,12 @@ func (c *testCluster) executeOperation(signer pkitest.Key, step *wire.Operation)
 	assert.NoError(c.t, c.ExecuteBlock(0, c.signOperation(signer, step)))
 }
 
-func (c *testCluster) signOperation(signer pkitest.Key, step *wire.Operation) *operation.Request {
+func (c *testCluster) signOperation(signer pkitest.Key, steps ...*wire.Operation) *operation.Request {
 	sessionID := make([]byte, operation.SessionIDSize)
 	rand.Read(sessionID)
 	return operation.SignRequest(c.Genesis.ClusterID, signer.Signer, &wire.RequestBody{
 		SignerChain: signer.Chain, SessionId: sessionID, RequestNumber: 1, DeadlineNs: time.Now().Add(time.Minute).UnixNano(),
-		Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{step}}),
+		Transaction: wire.Encode(&wire.Transaction{Operations: steps}),
 	})
 }
 

@@ -101,7 +101,7 @@ func applyPlan(session *client.Session, call *invocation, plan *accessfile.Plan)
 		return err
 	}
 	if err := session.ChangeAccess(call.command.Context(), plan.BuildChange(call.timeout)); err != nil {
-		return addHint(markPartialWrite(err, call.command), "A part of the plan may be applied. Correct that cause and run the command again.")
+		return addHint(err, "A part of the plan may be applied. Correct that cause and run the command again.")
 	}
 	fmt.Fprintln(call.command.ErrOrStderr(), "Applied the plan")
 	return nil

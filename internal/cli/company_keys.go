@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -158,7 +157,7 @@ func newPublishKeysCommand() *cobra.Command {
 			}
 			revokedCount, err := revokeReplacedCertificates(ctx, session, call.arguments[0], description)
 			if err != nil {
-				return addHint(markPartialWrite(err, call.command), "The wrapping keys are published, but replaced "+
+				return addHint(err, "The wrapping keys are published, but replaced "+
 					"credentials are still valid. Repeat this command as the new operator.")
 			}
 			message := "Published the wrapping keys of " + session.GetCompany()
@@ -314,14 +313,14 @@ func rewrapNamespaces(ctx context.Context, session *client.Session, call *invoca
 	var errs []error
 	for _, namespace := range record.Namespaces {
 		versionCount, err := session.RewrapDataKeysWithTimeout(call.command.Context(), namespace, recoveryKey, call.timeout)
-		if errors.Is(err, client.ErrNoQuorum) || errors.Is(err, client.ErrOutcomeUnknown) {
+		if cause := getCause(err); errors.Is(cause, client.ErrNoQuorum) || errors.Is(cause, client.ErrOutcomeUnknown) {
 			return err
 		}
 		record.DataKeyCount, errs = record.DataKeyCount+versionCount, append(errs, err)
 	}
 	if err := errors.Join(errs...); err != nil && record.DataKeyCount > 0 {
 		_, hint := classifyError(err, call.command)
-		return addHint(markPartialWrite(err, call.command), "Rewrapped %d data keys despite this error. %s", record.DataKeyCount, strings.TrimSpace(strings.TrimPrefix(hint, unchangedNotice)))
+		return addHint(err, "Rewrapped %d data keys despite this error. %s", record.DataKeyCount, hint)
 	} else if err != nil {
 		return err
 	}

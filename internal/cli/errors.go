@@ -81,7 +81,7 @@ func hasVersionMismatch(errorText string) bool {
 func classifyError(err error, command *cobra.Command) (status int, hint string) {
 	status, hint = exitFailure, fmt.Sprintf("Correct that cause and run the command again; `%s --help` describes what it needs.", command.CommandPath())
 	for _, class := range errorClasses {
-		if errors.Is(err, class.sentinel) {
+		if errors.Is(getCause(err), class.sentinel) {
 			status, hint = class.status, class.hint
 			break
 		}

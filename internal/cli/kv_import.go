@@ -22,8 +22,6 @@ const (
 	maxImportFileBytes = 1 << 30
 	// bulkFileBytes is the size from which memory matters more than the CPU time of garbage collections.
 	bulkFileBytes = 1 << 20
-	// unchangedNotice starts the hint of a rejected transaction. An import has many transactions.
-	unchangedNotice = "Nothing was changed. "
 )
 
 // parseStore returns the store, still without a session, for the prefix in the first argument.
@@ -206,9 +204,6 @@ func (o *importOptions) runImport(call *invocation, store importexport.Store, ke
 			if !o.isDryRun {
 				// Other transactions were in flight, so more keys than finishedCount may be saved.
 				hint = strings.TrimPrefix(hint, unchangedNotice) + " The keys written so far stay saved. Running the command again continues it and adds no duplicate version."
-			}
-			if importer.MayHaveWritten() {
-				err = markPartialWrite(err, call.command)
 			}
 			return addHint(fmt.Errorf("after %d of %d keys: %w", finishedCount, keyCount, err), "%s", hint)
 		}

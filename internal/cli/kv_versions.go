@@ -146,7 +146,7 @@ func (a versionAction) applyToPrefix(session *client.Session, call *invocation, 
 		case errors.Is(err, client.ErrTooMuchWork) && options.Limit > 1: // The keys have large metadata or many versions.
 			options.Limit /= 2
 		case keyCount > 0:
-			return addHint(markPartialWrite(err, call.command), "%s %d keys before this error. Run the command again for the rest.", a.pastTense, keyCount)
+			return addHint(err, "%s %d keys before this error. Run the command again for the rest.", a.pastTense, keyCount)
 		default:
 			return err
 		}

@@ -80,8 +80,8 @@ func newDeleteNamespaceCommand() *cobra.Command {
 			"Purge its keys first.",
 		Example: "  heptad namespace delete org1/payments",
 		Args:    cobra.ExactArgs(1),
-	}, func(ctx context.Context, session *client.Session, call *invocation) error {
-		result, err := session.DeleteNamespace(ctx, call.arguments[0])
+	}, func(_ context.Context, session *client.Session, call *invocation) error {
+		result, err := session.DeleteNamespaceWithTimeout(call.command.Context(), call.arguments[0], call.timeout)
 		if errors.Is(err, client.ErrConflict) {
 			return addHint(err, "`heptad kv purge` removes keys permanently.")
 		}

@@ -13,11 +13,12 @@ func TestPartialWriteNeverExitsAsIfNothingChanged(t *testing.T) {
 	for cause, expected := range map[error]int{
 		client.ErrInvalid: exitFailure, client.ErrNotFound: exitFailure, client.ErrConflict: exitFailure, client.ErrDenied: exitFailure,
 		client.ErrOutcomeUnknown: exitNoQuorum, client.ErrNoQuorum: exitNoQuorum,
+		client.ErrQuotaExceeded: exitFailure, newUsageError("invalid"): exitFailure,
 	} {
-		command := &cobra.Command{}
-		err := markPartialWrite(cause, command)
-		actual, _ := classifyError(err, command)
-		require.Equal(t, expected, actual, cause)
-		require.EqualError(t, err, cause.Error())
+		for _, err := range []error{cause, &client.PartialWriteError{Cause: cause}} {
+			actual, hint := markPartialWrite(classifyError(err, &cobra.Command{}))
+			require.Equal(t, expected, actual, err)
+			require.NotContains(t, hint, unchangedNotice)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
 )
 
@@ -32,6 +33,7 @@ func Run(arguments []string) int {
 		isParsed = err == nil
 		return err
 	}
+	ctx, writes := client.TrackWrites(ctx)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
@@ -43,6 +45,9 @@ func Run(arguments []string) int {
 		err = newUsageError("%w", err)
 	}
 	status, hint := classifyError(err, command)
+	if writes.MayHaveWritten() {
+		status, hint = markPartialWrite(status, hint)
+	}
 	fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
 	fmt.Fprintln(root.ErrOrStderr(), hint)
 	return status

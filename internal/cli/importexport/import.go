@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/secretfile"
@@ -56,13 +55,9 @@ type Importer struct {
 	// OnKeyCount is called once by a Revert, before its first outcome.
 	OnKeyCount func(keyCount int)
 
-	mutex          sync.Mutex
-	retries        connpool.RetryGate
-	mayHaveWritten atomic.Bool
+	mutex   sync.Mutex
+	retries connpool.RetryGate
 }
-
-// MayHaveWritten reports that a transaction was saved or has an unknown outcome, also one that another's error interrupted.
-func (i *Importer) MayHaveWritten() bool { return i.mayHaveWritten.Load() }
 
 // startImport precedes every other request.
 func (i *Importer) startImport(ctx context.Context) error {

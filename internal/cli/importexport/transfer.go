@@ -66,11 +66,9 @@ func runConcurrently(ctx context.Context, concurrency, count int, process func(c
 }
 
 func (i *Importer) commitOperations(ctx context.Context, operations []client.Operation) (client.WriteResult, error) {
-	result, err := sendRequest(ctx, i, func(ctx context.Context) (client.WriteResult, error) { return i.Session.Commit(ctx, operations...) })
-	if err == nil || errors.Is(err, client.ErrOutcomeUnknown) {
-		i.mayHaveWritten.Store(true)
-	}
-	return result, err
+	return sendRequest(ctx, i, func(ctx context.Context) (client.WriteResult, error) {
+		return i.Session.Commit(ctx, operations...)
+	})
 }
 
 // readBatch is GetMany for values of any total size. A result's only possible Err is ErrNotFound.

@@ -1,7 +1,6 @@
 package knownbugs
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,17 +25,6 @@ func (f *fixture) testSyncOfOneKeyKeepsOtherFiles(t *testing.T) {
 	// A refusal is correct too.
 	result := f.RunCommand(0, "sync", prefix, directory, "--once", "--key", "password", timeoutFlag)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.FileExists(t, path, "%+v", result) })
-}
-
-func (f *fixture) testRefusedGrantSavesNoVersion(t *testing.T) {
-	const prefix, key = "org1/default/refused/", "org1/default/refused/key"
-	f.requireSuccess(t, "kv", "put", key, "value")
-	f.requireSuccess(t, "workload", "token", "retired")
-	f.requireSuccess(t, "workload", "revoke", "org1/retired")
-	result := f.RunCommand(0, "namespace", "grant", prefix, "org1/retired", timeoutFlag)
-	require.Equal(t, exitDenied, result.ExitStatus, result.Stderr)
-	version := f.getMetadata(t, key).CurrentVersion
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, uint64(1), version) })
 }
 
 func (f *fixture) testSyncKeepsFilesAfterRenameOfWorkload(t *testing.T) {
@@ -66,23 +54,4 @@ func (f *fixture) testSyncKeepsFilesAfterRenameOfWorkload(t *testing.T) {
 	defer timer.Stop()
 	exitErr := command.Wait()
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.FileExists(t, path, "sync: %v", exitErr) })
-}
-
-func (f *fixture) testRefusedNamespaceDeletionKeepsGrants(t *testing.T) {
-	const namespace, batchCount, batchSize = "org1/purged", 124, 250
-	f.requireSuccess(t, "namespace", "create", namespace)
-	f.requireSuccess(t, "namespace", "grant", namespace, "org1/grantee")
-	for batch := range batchCount {
-		var puts, purges []client.Operation
-		for index := range batchSize {
-			key := fmt.Sprintf("%s/%d-%d", namespace, batch, index)
-			puts, purges = append(puts, client.NewPut(key, nil)), append(purges, client.NewPurge(key))
-		}
-		f.commitOperations(t, puts...)
-		f.commitOperations(t, purges...)
-	}
-	result := f.RunCommand(0, "namespace", "delete", namespace, timeoutFlag)
-	require.Equal(t, exitUsage, result.ExitStatus, result.Stderr)
-	output := f.requireSuccess(t, "namespace", "show", namespace)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, output, "/grantee", result.Stderr) })
 }

@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	exitUsage, exitDenied = 2, 5
 	// podAudience selects a login rule whose certificates expire within seconds.
 	podAudience = "pods"
 )
@@ -45,11 +44,9 @@ func TestKnownBugs(t *testing.T) {
 	t.Run("SharedDataKeyCache", f.testSharedDataKeyCache)
 	t.Run("ScanIncludesGrantedPrefixes", f.testScanIncludesGrantedPrefixes)
 	t.Run("SyncOfOneKeyKeepsOtherFiles", f.testSyncOfOneKeyKeepsOtherFiles)
-	t.Run("RefusedGrantSavesNoVersion", f.testRefusedGrantSavesNoVersion)
 	t.Run("RollbackUndeletesNoUnreadableVersion", f.testRollbackUndeletesNoUnreadableVersion)
 	t.Run("ExecIgnoresUnselectedUnreadableKey", f.testExecIgnoresUnselectedUnreadableKey)
 	t.Run("SyncKeepsFilesAfterRenameOfWorkload", f.testSyncKeepsFilesAfterRenameOfWorkload)
-	t.Run("RefusedNamespaceDeletionKeepsGrants", f.testRefusedNamespaceDeletionKeepsGrants)
 	t.Run("BackupIsReadableAfterLossOfWrappingKey", f.testBackupIsReadableAfterLossOfWrappingKey)
 }
 
