@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // getVaultVersion returns a version's number in Vault, and whether an import of this key made its last put,
@@ -16,6 +17,20 @@ func (k *keyImport) getVaultVersion(version client.VersionInfo) (number uint64, 
 		return version.ImportID - k.baseImportID, true
 	}
 	return k.existing.GetVaultVersion(version.Version), false
+}
+
+// countRetainedVersions returns how many versions hold those that Vault retains. A first grant's copy of a version has
+// the same number in Vault.
+func (k *keyImport) countRetainedVersions() uint32 {
+	versionCount, previousNumber := len(k.original.Versions), uint64(0)
+	for _, version := range k.existing.Versions {
+		number, _ := k.getVaultVersion(version)
+		if _, isRetained := k.original.Versions[number]; isRetained && number == previousNumber {
+			versionCount++
+		}
+		previousNumber = number
+	}
+	return uint32(min(max(1, versionCount), wire.MaxVersionCount))
 }
 
 // compareVersions returns the operations that repeat Vault's later changes of the existing versions. It fails

@@ -21,8 +21,8 @@ import (
 const (
 	// maxVaultVersion bounds the placeholders that one key's version number can require.
 	maxVaultVersion = 1_000_000
-	// maxVersionsPerTransaction allows two operations per version, a condition and two metadata updates.
-	maxVersionsPerTransaction = (client.MaxTransactionOperations - 3) / 2
+	// maxVersionsPerTransaction allows two operations per version, a condition, two metadata updates and a destroy.
+	maxVersionsPerTransaction = (client.MaxTransactionOperations - 4) / 2
 	// maxMetadataBytes is the space that a transaction reserves for custom metadata.
 	maxMetadataBytes = wire.MaxMetadataEntryCount * (wire.MaxMetadataNameBytes + wire.MaxMetadataValueBytes + 16)
 )
@@ -31,8 +31,8 @@ const (
 var ErrDiverged = errors.New("the key already has a different history")
 
 // ImportVault copies the named keys with their versions, settings and custom metadata. Version N in
-// Vault becomes version N above the key's base version. A key that cannot be copied is skipped; an
-// invalid name fails the import before any write.
+// Vault becomes version N above the key's base version and the copies that grants have added. A key that cannot be
+// copied is skipped; an invalid name fails the import before any write.
 func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names []string) error {
 	for _, name := range names {
 		if _, err := operation.ParseKey(i.Prefix + name); err != nil {
@@ -75,6 +75,8 @@ type keyImport struct {
 	// existing is the key in the cluster before this attempt.
 	existing       client.KeyMetadata
 	existingChange changePosition
+	// currentPut would save the key's current value again. It is nil while the key has none.
+	currentPut *client.Operation
 	// isUnchanged is the condition that nobody else has changed the key since.
 	isUnchanged client.Operation
 	// baseImportID plus Vault's version number is the ImportID of that version's copy. It derives from the
@@ -114,12 +116,18 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 		k.Action = ActionUnchanged
 		return nil
 	}
+	// The new versions come first, so that the removal of their predecessor leaves the key a value.
+	if copiedCount < k.original.CurrentVersion || len(operations) == 0 {
+		if err := k.copyVersions(ctx, copiedCount+1); err != nil {
+			return err
+		}
+	}
 	for batch := range slices.Chunk(operations, maxVersionsPerTransaction) {
 		if err := k.commitVersions(ctx, batch); err != nil {
 			return err
 		}
 	}
-	return k.copyVersions(ctx, copiedCount+1)
+	return nil
 }
 
 // readExisting reads the key's last change first, so that isUnchanged covers all that the comparison reads.
@@ -127,6 +135,9 @@ func (k *keyImport) readExisting(ctx context.Context) error {
 	secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) { return k.importer.Session.Get(ctx, k.Key) })
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
+	}
+	if err == nil {
+		k.currentPut = new(client.NewPut(k.Key, secret.Value).WithDefaultExpiry(secret.DeletionTime))
 	}
 	k.existingChange = getChangePosition(k.Key, secret)
 	k.isUnchanged = client.NewChangeCondition(k.Key, secret.ChangeSequence, secret.ChangeIndex)
@@ -166,44 +177,6 @@ func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, err
 	return append([]byte{}, value...), nil
 }
 
-// copyVersions appends Vault's versions from firstVersion. One without a readable value becomes a
-// destroyed placeholder, which keeps the numbers of its successors.
-func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error {
-	var operations []client.Operation
-	byteCount, pending := maxMetadataBytes, k.Outcome
-	commit := func() error { // The outcome counts only saved versions.
-		err := k.commitVersions(ctx, operations)
-		if err == nil {
-			k.Outcome, operations, byteCount = pending, nil, maxMetadataBytes
-		}
-		return err
-	}
-	for version := firstVersion; version <= k.original.CurrentVersion; version++ {
-		value, err := k.fetchValue(ctx, version)
-		if err != nil {
-			return err
-		}
-		versionBytes := len(value) + 2*(len(k.Key)+operationOverheadBytes)
-		if len(operations) > 2*(maxVersionsPerTransaction-1) || byteCount+versionBytes > maxBatchBytes {
-			if err := commit(); err != nil {
-				return err
-			}
-		}
-		byteCount += versionBytes
-		state, isRetained := k.original.Versions[version]
-		if value != nil {
-			operations = append(operations, client.NewPut(k.Key, value).WithDefaultExpiry(state.DeletionTime.value).WithImportID(k.baseImportID+version))
-			pending.VersionCount++
-			continue
-		}
-		operations = append(operations, client.NewPut(k.Key, nil).WithImportID(k.baseImportID+version), client.NewDestroy(k.Key))
-		if isRetained && !state.IsDestroyed {
-			pending.DeletedVersionCount++
-		}
-	}
-	return commit()
-}
-
 // commitVersions applies operations and the key's settings in one transaction, unless someone else has
 // changed the key. The settings are suspended during the puts, which they would refuse, expire or prune.
 func (k *keyImport) commitVersions(ctx context.Context, operations []client.Operation) error {
@@ -211,7 +184,7 @@ func (k *keyImport) commitVersions(ctx context.Context, operations []client.Oper
 		return nil
 	}
 	suspended := client.MetadataUpdate{
-		CASRequired: new(false), DeleteVersionAfter: new(time.Duration), MaxVersions: new(uint32(max(1, len(k.original.Versions)))),
+		CASRequired: new(false), DeleteVersionAfter: new(time.Duration), MaxVersions: new(k.countRetainedVersions()),
 		ClearCustomMetadata: true, // Each operation rewrites it, which counts as work.
 	}
 	settings := client.MetadataUpdate{

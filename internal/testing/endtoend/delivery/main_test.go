@@ -44,7 +44,10 @@ func TestCommands(t *testing.T) {
 			"ReimportKeepsAConcurrentDelete": f.testReimportKeepsAConcurrentDelete, "IdleSyncRestoresFile": f.testIdleSyncRestoresFile,
 			"RestoreFromBackup": f.testRestoreFromBackup, "RollbackToTime": f.testRollbackToTime, "PurgeAsksOnTerminal": f.testPurgeAsksOnTerminal,
 			"RollbackAtVersionLimit": f.testRollbackAtVersionLimit, "UndoKeepsExpiry": f.testUndoKeepsExpiry,
-			"RollbackToPrintedTime": f.testRollbackToPrintedTime, "RecreatedKey": f.testRestoreOfRecreatedKeyKeepsMetadata,
+			"ReimportAfterGrant": f.testReimportAfterGrant, "ReimportLeavesAValue": f.testReimportAlwaysLeavesAValue,
+			"ImportDestroysItsInterimValue": f.testImportDestroysItsInterimValue,
+			"RollbackToPrintedTime":         f.testRollbackToPrintedTime,
+			"RecreatedKey":                  f.testRestoreOfRecreatedKeyKeepsMetadata,
 		} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
