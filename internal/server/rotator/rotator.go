@@ -40,6 +40,8 @@ type Credential struct {
 	policy   credrotation.Policy
 	// dueTimeNs is when the next rotation is or was due, according to the last read.
 	dueTimeNs atomic.Int64
+	// publication is the last complete result of findPublicationTime.
+	publication atomic.Pointer[publication]
 }
 
 // database is what the credentials with one engine and connection_key share.

@@ -46,7 +46,8 @@ func (c *Credential) readSnapshot(ctx context.Context) (s snapshot, err error) {
 	if s.state.Err == nil && json.Unmarshal(s.state.Value, &s.Record) != nil {
 		return s, fmt.Errorf("the value of %s is no rotator's record; delete that key or change state_prefix", c.stateKey)
 	}
-	s.RecordTime, s.PublishedTime, s.PublishedValue = s.state.CreatedAt, s.published.CreatedAt, s.published.Value
+	s.RecordTime, s.PublishedValue = s.state.CreatedAt, s.published.Value
+	s.PublishedTime = c.findPublicationTime(ctx, s.published)
 	s.PublishedVersion, s.HasExpiry = s.published.CurrentVersion, !s.published.DeletionTime.IsZero()
 	_, s.WasRotated = s.published.CustomMetadata[credrotation.PeriodMetadataName]
 	c.parseCredentials(&s)

@@ -1,0 +1,45 @@
+package rotator
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// maxCopyCount is how often first grants can copy one value: once for each prefix, and once for the key.
+const maxCopyCount = wire.MaxScopeDepth + 1
+
+// publication is since when a key has held the value of one version.
+type publication struct {
+	version   client.VersionInfo
+	startTime time.Time
+}
+
+// findPublicationTime returns the creation time of the first of the consecutive versions that have the value of
+// current. A first grant saves a value again, which changes nothing for its consumers. After a failed read the result
+// can be too late, which only delays a rotation.
+func (c *Credential) findPublicationTime(ctx context.Context, current client.GetResult) time.Time {
+	if current.Err != nil {
+		return current.CreatedAt
+	}
+	if known := c.publication.Load(); known != nil && known.version == current.VersionInfo {
+		return known.startTime
+	}
+	first := current.VersionInfo
+	for first.Version > 1 && current.Version-first.Version < maxCopyCount {
+		previous, err := c.rotator.session.GetVersion(ctx, c.Key, first.Version-1)
+		if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) {
+			return first.CreatedAt
+		}
+		if err != nil || !bytes.Equal(previous.Value, current.Value) {
+			break
+		}
+		first = previous.VersionInfo
+	}
+	c.publication.Store(&publication{version: current.VersionInfo, startTime: first.CreatedAt})
+	return first.CreatedAt
+}
