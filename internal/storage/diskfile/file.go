@@ -33,6 +33,12 @@ const (
 	ChecksumBytes       = 4
 )
 
+const (
+	pageBytes        = 4 << 10
+	readAttemptCount = 5
+	readRetryDelay   = 200 * time.Millisecond
+)
+
 // CastagnoliTable is the table of CRC-32C.
 var CastagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
@@ -100,7 +106,6 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 
 // SalvageFile is ReadFile, but beside ErrUnreadable it returns the readable pages, with zeros in place of the others.
 func SalvageFile(fileSystem vfs.FS, path string) ([]byte, error) {
-	const pageBytes = 4 << 10
 	data, readErr := ReadFile(fileSystem, path)
 	if !errors.Is(readErr, ErrUnreadable) {
 		return data, readErr
@@ -130,7 +135,10 @@ func DropCachedFile(fileSystem vfs.FS, path string) {
 // ReadAt fills data from offset. It returns ErrUnreadable if the disk keeps reporting EIO, as it does for a bad sector
 // or a failed checksum of the file system. If the whole volume has failed, nothing can be moved aside either.
 func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
-	const attemptCount, retryDelay = 5, 200 * time.Millisecond
+	return readWithRetries(file, data, offset, readAttemptCount)
+}
+
+func readWithRetries(file io.ReaderAt, data []byte, offset int64, attemptCount int) error {
 	for attempt := 1; len(data) > 0; attempt++ {
 		_, err := file.ReadAt(data, offset)
 		if !errors.Is(err, syscall.EIO) {
@@ -139,7 +147,7 @@ func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
 		if attempt == attemptCount {
 			return fmt.Errorf("%w: %d reads failed: %w", ErrUnreadable, attemptCount, err)
 		}
-		time.Sleep(retryDelay)
+		time.Sleep(readRetryDelay)
 	}
 	return nil
 }

@@ -87,8 +87,9 @@ func appendSummary(output []byte, summarize mvcc.Summarizer, record mvcc.Write) 
 // valueFile is an envelope followed by values. Only the process that created it appends to it.
 type valueFile struct {
 	// file is nil if it was missing at the start.
-	file   vfs.File
-	number uint64
+	file         vfs.File
+	number       uint64
+	readFailures diskfile.ReadFailures
 	// repairedValues maps a damaged valueLocation to its value, for the versions that still refer to it.
 	repairedValues sync.Map
 	repairedBytes  atomic.Int64
@@ -115,7 +116,7 @@ func (f *valueFile) readSpan(buffer []byte, span valueLocation) ([]byte, error) 
 		return nil, fmt.Errorf("%w: value file %d is missing", diskfile.ErrCorrupt, f.number)
 	}
 	data := takeSpareBytes(buffer, span.length)
-	if err := diskfile.ReadAt(f.file, data, int64(span.offset)); errors.Is(err, io.EOF) {
+	if err := f.readFailures.ReadAt(f.file, data, int64(span.offset)); errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%w: value file %d is truncated: offset=%d length=%d", diskfile.ErrCorrupt, span.fileNumber, span.offset, span.length)
 	} else if err != nil {
 		return nil, fmt.Errorf("read value file %d: %w", span.fileNumber, err)

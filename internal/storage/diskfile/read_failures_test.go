@@ -1,0 +1,45 @@
+package diskfile
+
+import (
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// failingFile fails every read that includes a byte from start to end.
+type failingFile struct {
+	start, end      int64
+	failedReadCount int
+}
+
+func (f *failingFile) ReadAt(data []byte, offset int64) (int, error) {
+	if offset < f.end && f.start < offset+int64(len(data)) {
+		f.failedReadCount++
+		return 0, syscall.EIO
+	}
+	return len(data), nil
+}
+
+func TestReadFailuresSpareBadPagesAndForgetThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const badPageCount, valueBytes = 16, 128
+		var failures ReadFailures
+		file := &failingFile{start: pageBytes, end: (1 + badPageCount) * pageBytes}
+		require.ErrorIs(t, failures.ReadAt(file, make([]byte, 2*pageBytes), 0), ErrUnreadable)
+		for offset := int64(0); offset < file.end+pageBytes; offset += valueBytes {
+			err := failures.ReadAt(file, make([]byte, valueBytes), offset)
+			require.Equal(t, file.start <= offset && offset < file.end, err != nil, "offset=%d", offset)
+		}
+		require.Equal(t, readAttemptCount+badPageCount, file.failedReadCount)
+
+		time.Sleep(failedPageDuration)
+		require.NoError(t, failures.ReadAt(&failingFile{}, make([]byte, valueBytes), file.start))
+		time.Sleep(failedFileDuration)
+		file.failedReadCount = 0
+		require.ErrorIs(t, failures.ReadAt(file, make([]byte, valueBytes), file.start), ErrUnreadable)
+		require.Equal(t, readAttemptCount, file.failedReadCount)
+	})
+}
