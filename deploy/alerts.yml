@@ -123,10 +123,13 @@ groups:
           summary: "The replica does not vote until there is space."
           runbook: docs/operations/alerts.md#heptaddiskfull
       - alert: HeptadStateDamageFound
-        expr: increase(heptad_replica_state_damage_total[1h]) > 0 or increase(heptad_replica_index_repairs_total[1h]) > 0
+        # Damage that a start finds precedes the first scrape, so it need not show as an increase.
+        expr: >-
+          increase(heptad_replica_state_damage_total[1h]) > 0 or increase(heptad_replica_index_repairs_total[1h]) > 0
+          or (heptad_replica_state_damage_total > 0 and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
-          summary: "The disk has damaged the replica's state. The replica repairs it; check the disk."
+          summary: "The disk has damaged the replica's data. The replica repairs it; check the disk."
           runbook: docs/operations/alerts.md#heptadstatedamagefound
       - alert: HeptadStateNotRepaired
         expr: heptad_replica_state_damaged == 1

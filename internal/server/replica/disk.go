@@ -49,12 +49,16 @@ func (d *disk) close() error {
 
 // openNode opens the disk and replays it into r.node. A corrupt disk is moved aside, never deleted,
 // and the node recovers on an empty one (C5).
-func (r *replica) openNode(settings *config.Replica, dependencies Dependencies, issuerPosition node.Position, isPositionIncomplete bool) (*disk, error) {
+func (r *replica) openNode(settings *config.Replica, dependencies Dependencies) (*disk, error) {
+	position := r.issuerPosition.Load()
 	limits := node.DefaultLimits()
 	limits.RetainedLogBytes = cmp.Or(int(settings.RetainedLogBytes), limits.RetainedLogBytes)
 	limits.SegmentBytes = cmp.Or(int(settings.SegmentBytes), limits.SegmentBytes)
-	nodeConfig := node.Config{Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, IssuerPosition: issuerPosition, Limits: limits}
-	nodeConfig.PauseCheckpoint, nodeConfig.CoreCount, nodeConfig.IsIssuerPositionIncomplete = pauseCheckpoint, getCoreCount(), isPositionIncomplete
+	nodeConfig := node.Config{
+		Genesis: r.genesis, Self: r.self, TrustedMembers: r.members.Load(), Verifier: r.verifier, Limits: limits,
+		IssuerPosition: position.Position, IsIssuerPositionIncomplete: position.isIncomplete,
+		PauseCheckpoint: pauseCheckpoint, CoreCount: getCoreCount(),
+	}
 	nodeConfig.Scrub = node.DefaultScrubPace()
 	nodeConfig.IsSaturated = func() bool { return r.driver != nil && r.driver.isSaturated(time.Now()) }
 	d, err := r.openOrMoveAside(settings, dependencies, nodeConfig)

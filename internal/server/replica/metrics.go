@@ -73,7 +73,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addMetric(prometheus.CounterValue, "reads_total", "Reads evaluated.", float64(c.frontend.Counters.ReadCount.Load()), nil)
 	sink.addMetric(prometheus.CounterValue, "writes_total", "Writes received.", float64(c.frontend.Counters.WriteCount.Load()), nil)
 	sink.addMetric(prometheus.CounterValue, "audit_unexported_bytes_total", "Read records deleted before their export.",
-		float64(c.audit.GetUnexportedLossBytes()), nil)
+		float64(c.countAuditLossBytes()), nil)
 	c.collectQuota(sink)
 	status, err := c.getNodeStatus(ctx)
 	if err != nil {
@@ -119,9 +119,7 @@ func (c statusCollector) collectDamage(sink metricSink, damage node.DamageStatus
 		counters["notice."+string(node.NoticeStateDamaged)]+counters[damagedFileCounter])
 	addCounter("scrubbed_chunks_total", "Chunks that the scrub has verified.", damage.ScrubbedChunkCount)
 	addCounter("scrub_passes_total", "Times that the scrub has reached the last chunk.", damage.ScrubPassCount)
-	if store := c.store.Load(); store != nil {
-		addCounter("index_repairs_total", "Times that an index file of the state was damaged.", store.GetIndexRepairCount())
-	}
+	addCounter("index_repairs_total", "Times that an index file of the state was damaged.", c.countIndexRepairs())
 }
 
 func (c statusCollector) collectMember(sink metricSink, member int, entry *wire.MemberReport, peer node.PeerStatus) {

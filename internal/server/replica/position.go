@@ -19,16 +19,18 @@ const (
 	positionAlarmDelay = 5 * time.Second
 )
 
-// fetchPosition waits for the position that at least one issuer holds (C3). It fails only when ctx ends.
-func (r *replica) fetchPosition(ctx context.Context) (position node.Position, isIncomplete, hasPosition bool) {
-	hasPosition = r.retryUntilSuccess(ctx, "waiting for the issuer, which must confirm that this disk is current", func(ctx context.Context) (err error) {
-		position, err = r.getPosition(ctx)
-		if isIncomplete = errors.Is(err, issuerapi.ErrPositionIncomplete); isIncomplete {
-			return nil
+// fetchPosition sets r.issuerPosition once at least one issuer has answered (C3). It fails only when ctx ends.
+func (r *replica) fetchPosition(ctx context.Context) (hasPosition bool) {
+	const failureMessage = "waiting for the issuer, which must confirm that this disk is current"
+	return r.retryUntilSuccess(ctx, failureMessage, func(ctx context.Context) error {
+		position, err := r.getPosition(ctx)
+		isIncomplete := errors.Is(err, issuerapi.ErrPositionIncomplete)
+		if err != nil && !isIncomplete {
+			return err
 		}
-		return err
+		r.issuerPosition.Store(&issuerPosition{Position: position, isIncomplete: isIncomplete})
+		return nil
 	})
-	return position, isIncomplete, hasPosition
 }
 
 func (r *replica) getPosition(ctx context.Context) (node.Position, error) {
@@ -41,6 +43,7 @@ func (r *replica) waitForAllIssuers(ctx context.Context) {
 	for retry.SleepFor(ctx, retryDelay) && r.position.Load() == nil {
 		position, err := r.getPosition(ctx)
 		if err == nil {
+			r.issuerPosition.Store(&issuerPosition{Position: position})
 			r.inbox.pushLocal(node.AllIssuersAnswered{Position: position})
 			return
 		}

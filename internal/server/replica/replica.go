@@ -68,6 +68,7 @@ type replica struct {
 	interimKeyRequests *workQueue[node.InterimKeyRequest]
 	keyErasures        *workQueue[[]byte]
 	position           atomic.Pointer[node.Position]
+	issuerPosition     atomic.Pointer[issuerPosition]
 	// unacknowledgedSince is nil unless a report of the position is in progress.
 	unacknowledgedSince atomic.Pointer[time.Time]
 
@@ -86,6 +87,8 @@ type replica struct {
 	// backupReadCount counts the parts of a backup that are being read.
 	backupReadCount  atomic.Int32
 	auditFetchCounts [wire.MaxMemberCount]atomic.Int32
+	// These were counted before the disk was last reopened.
+	inheritedIndexRepairCount, inheritedAuditLossBytes uint64
 }
 
 func newReplica(genesis *membership.Genesis, members *membership.MemberList, self int, dialAddresses map[string]string, logger *slog.Logger) *replica {
@@ -127,8 +130,17 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 		nodeConfig.MustVerifyState = mustVerifyState
 		return openNode(nodeConfig, now)
 	}
+	var previous *replica
 	for {
-		err := runOneNode(ctx, settings, logger, dependencies)
+		r, err := loadReplica(settings, logger)
+		if err != nil {
+			return err
+		}
+		if previous != nil {
+			r.inheritFrom(previous)
+		}
+		previous = r
+		err = r.runOneNode(ctx, settings, dependencies)
 		mustReopen, mustVerifyState = node.MustReopen(err)
 		if !mustReopen || !errors.Is(err, errNodeFailed) {
 			return err
@@ -140,44 +152,48 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 	}
 }
 
-func runOneNode(ctx context.Context, settings *config.Replica, logger *slog.Logger, dependencies Dependencies) (err error) {
+// loadReplica reads the files that settings name.
+func loadReplica(settings *config.Replica, logger *slog.Logger) (*replica, error) {
 	genesis, err := config.LoadSignedGenesis(settings.GenesisFile)
 	if err != nil {
-		return config.NewFieldError("genesis_file", err)
+		return nil, config.NewFieldError("genesis_file", err)
 	}
 	members, err := config.LoadServerMembers(settings.TrustFile, genesis)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	self, err := config.FindCompany(members, settings.Company, settings.DialAddresses)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := config.FindCompany(members, settings.Company, settings.GatewayDialAddresses); err != nil {
-		return fmt.Errorf("gateway_dial_addresses: %w", err)
+		return nil, fmt.Errorf("gateway_dial_addresses: %w", err)
 	}
 	r := newReplica(genesis, members, self, settings.DialAddresses, logger)
 	r.gatewayDialAddresses = settings.GatewayDialAddresses
 	if err := r.loadEnrollment(settings.EnrollmentCredentialFile); err != nil {
-		return config.NewFieldError("enrollment_credential_file", err)
+		return nil, config.NewFieldError("enrollment_credential_file", err)
 	}
+	return r, nil
+}
+
+func (r *replica) runOneNode(ctx context.Context, settings *config.Replica, dependencies Dependencies) (err error) {
 	r.issuer = issuerapi.NewCaller(issuerapi.Config{
-		Address: settings.IssuerAddress.String(), ClusterID: genesis.ClusterID, Members: members,
+		Address: settings.IssuerAddress.String(), ClusterID: r.genesis.ClusterID, Members: r.members.Load(),
 		Company: settings.Company, Enrollment: r.enrollment.Signer,
 	})
 	defer r.issuer.Close()
 	r.positionQuery = r.issuer.NewPositionQuery()
-	stopMonitoring, err := monitoring.Start(settings.Monitoring, r.buildMonitoredProcess(), logger)
+	stopMonitoring, err := monitoring.Start(settings.Monitoring, r.buildMonitoredProcess(), r.monitor.logger)
 	if err != nil {
 		return err
 	}
 	defer stopMonitoring()
 
-	position, isIncomplete, hasPosition := r.fetchPosition(ctx)
-	if !hasPosition {
+	if r.issuerPosition.Load() == nil && !r.fetchPosition(ctx) {
 		return nil
 	}
-	disk, err := r.openNode(settings, dependencies, position, isIncomplete)
+	disk, err := r.openNode(settings, dependencies)
 	if err != nil {
 		return fmt.Errorf("open data_directory %s: %w", settings.DataDirectory, err)
 	}
@@ -186,11 +202,13 @@ func runOneNode(ctx context.Context, settings *config.Replica, logger *slog.Logg
 	r.audit = r.newAuditRecorder(settings, dependencies.FileSystem, disk.directory.GetAuditSpoolPath())
 	defer r.audit.Start()()
 	r.followMembers()
-	credentials := r.obtainCredentials(ctx)
-	if credentials == nil {
-		return nil
+	if r.credentials.Load() == nil {
+		credentials := r.obtainCredentials(ctx)
+		if credentials == nil {
+			return nil
+		}
+		r.credentials.Store(credentials)
 	}
-	r.credentials.Store(credentials)
 	r.openFrontend()
 	return r.listenAndServe(ctx, settings, disk)
 }
