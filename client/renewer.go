@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -228,7 +229,11 @@ func (r *renewer) replaceRefusedLogin(ctx context.Context, usedNotAfter *time.Ti
 	case errors.Is(err, ErrRejected):
 		return fmt.Errorf("%w; a new login or renewal failed too: %v", cause, err)
 	case err != nil:
-		return fmt.Errorf("the certificate of %s was refused; obtain another: %w", r.session.id, err)
+		err = fmt.Errorf("the certificate of %s was refused; obtain another: %w", r.session.id, err)
+		if r.getJWT != nil && isNotAdmitted(cause) { // It is no ErrDenied, because a later login may succeed.
+			return verdictError{err, wire.Code_CODE_NOT_ADMITTED}
+		}
+		return err
 	default:
 		return cause
 	}

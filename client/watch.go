@@ -18,6 +18,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// resumptionTimeout bounds how long one Next waits for a new login after the refusal of a certificate.
+const resumptionTimeout = 10 * time.Second
+
 // Cursor is a position in the change log of one namespace. Its text form is "SEQUENCE.OFFSET".
 type Cursor struct {
 	Sequence uint64
@@ -171,7 +174,7 @@ func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause 
 	if !w.session.renewer.isReplaceable(w.notAfter) {
 		return cause
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, resumptionTimeout)
 	defer cancel()
 	w.cancelResumption.Store(&cancel)
 	err := cause
@@ -255,13 +258,26 @@ func (w *Watcher) Close() {
 	w.watch.Load().Close()
 }
 
+// verdictError adds a quorum's code to an error, without changing its text. Only that tells the refusal of a watch
+// from an issuer's denial or a local one, which match ErrDenied too.
+type verdictError struct {
+	error
+	code wire.Code
+}
+
+func (e verdictError) Unwrap() []error { return []error{e.error, connpool.CodeError{Code: e.code}} }
+
 func convertWatchError(err error, keyOrPrefix string) error {
-	var ended connpool.CodeError
+	ended, isEnded := errors.AsType[connpool.CodeError](err)
 	switch {
-	case errors.As(err, &ended) && ended.Code == wire.Code_CODE_NOT_ADMITTED:
-		err = clientcore.ErrNotAdmitted
-	case errors.As(err, &ended):
-		return convertCode(ended.Code, keyOrPrefix)
+	case ended.Code == wire.Code_CODE_NOT_ADMITTED, errors.Is(err, clientcore.ErrNotAdmitted):
+		refusal := err
+		if isEnded {
+			refusal = clientcore.ErrNotAdmitted
+		}
+		return verdictError{convertReadError(refusal, keyOrPrefix), wire.Code_CODE_NOT_ADMITTED}
+	case isEnded:
+		return verdictError{convertCode(ended.Code, keyOrPrefix), ended.Code}
 	case errors.Is(err, connpool.ErrFutureCursor), errors.Is(err, connpool.ErrTooManyWatches):
 		err = newInvalidError(err)
 	}

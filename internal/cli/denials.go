@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
-	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/cli/delivery"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -16,12 +16,17 @@ const (
 	expiryClockMargin = 5 * time.Second
 )
 
-// isAccessWithdrawn reports whether err is a quorum's denial of a certificate that lasts until expiryTime. It is false
-// for an issuer's denial, which is only one server's, and for an expiry, which can result from an outage.
+// isAccessWithdrawn reports whether err is a quorum's verdict that a session, whose certificate lasts until
+// expiryTime, can read none of the watched keys. It is false for an expiry, which can result from an outage.
 func isAccessWithdrawn(err error, expiryTime time.Time) bool {
-	isFromIssuer := errors.Is(err, issuerapi.ErrDenied) || errors.Is(err, client.ErrDataKey)
-	isExpired := errors.Is(err, clientcore.ErrNotAdmitted) && time.Until(expiryTime) < expiryClockMargin
-	return errors.Is(err, client.ErrDenied) && !isFromIssuer && !isExpired
+	switch delivery.GetVerdict(err) {
+	case wire.Code_CODE_DENIED, wire.Code_CODE_NAMESPACE_NOT_FOUND:
+		return true
+	case wire.Code_CODE_NOT_ADMITTED:
+		return time.Until(expiryTime) >= expiryClockMargin
+	default:
+		return false
+	}
 }
 
 // awaitsFreshJWT reports whether err is a denial that may end when the platform replaces the jwt_file.

@@ -94,7 +94,7 @@ running. --timeout applies to each request.`,
 		var variables []string
 		err = call.runSession(func(_ context.Context, session *client.Session, _ *invocation) error {
 			store.Session = session
-			entries, err := store.ReadAll(command.Context())
+			entries, err := delivery.Source{Store: store, IsNeeded: environment.MaySelect}.ReadAll(command.Context())
 			if err == nil {
 				variables, err = buildFirstEnvironment(environment, store, delivery.Update{Entries: entries, IsComplete: true})
 			}
@@ -180,7 +180,8 @@ func superviseCommand(call *invocation, store importexport.Store, environment *d
 	}
 	followPrefix := func(ctx context.Context, session *client.Session, _ *invocation) error {
 		store.Session = session
-		return delivery.FollowPrefix(ctx, store, applyUpdate, handleError)
+		source := delivery.Source{Store: store, IsNeeded: environment.MaySelect}
+		return delivery.FollowPrefix(ctx, source, applyUpdate, handleError)
 	}
 	var follower sync.WaitGroup
 	defer follower.Wait() // Closing the session completes a renewal in progress.

@@ -20,8 +20,8 @@ func newSyncCommand() *cobra.Command {
 atomically when the key changes, until SIGINT or SIGTERM. Prints one line per changed file.
 
 A file is removed when its key is deleted. Files that this command did not write are never replaced or
-removed. During an outage, and after the command exits, the files stay. If a quorum denies access, they are
-removed. --timeout applies to each request.`,
+removed. During an outage, and after the command exits, the files stay. If a quorum denies access, or the
+namespace is deleted, they are removed. --timeout applies to each request.`,
 		Example: `  heptad sync org1/default/billing /run/secrets/billing
   heptad sync org1/default/billing secrets --once --group billing`,
 		Args: cobra.ExactArgs(2),
@@ -54,40 +54,47 @@ removed. --timeout applies to each request.`,
 			for _, path := range directory.ListBlockingDirectories() {
 				fmt.Fprintf(command.ErrOrStderr(), "Warning: the directory %s keeps out readers of its files; change its mode or group.\n", path)
 			}
-			printer := &fileEventPrinter{call: call}
-			applyUpdate := func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }
-			if !*isOnce {
-				err := delivery.FollowPrefix(ctx, store, applyUpdate, func(err error) error {
-					isDenied := errors.Is(err, client.ErrDenied) && !call.awaitsFreshJWT(err)
-					if isDenied || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrInvalid) {
-						return err
-					}
-					if errors.Is(err, client.ErrDataKey) {
-						fmt.Fprintf(command.ErrOrStderr(), "The files of unreadable keys stay unchanged; retrying: %v\n", err)
-					} else {
-						fmt.Fprintf(command.ErrOrStderr(), "The files stay unchanged; retrying: %v\n", err)
-					}
-					return nil
-				})
-				return removeFilesIfDenied(err, session, applyUpdate)
-			}
-			if _, err := delivery.ApplySnapshot(command.Context(), store, 0, applyUpdate); err != nil {
-				return removeFilesIfDenied(err, session, applyUpdate)
-			}
-			if len(printer.failedNames) > 0 {
-				return addHint(fmt.Errorf("files not updated: %d", len(printer.failedNames)), "Correct the causes above, then run the command again. The other files are current.")
-			}
-			return nil
+			return synchronizeFiles(ctx, call, delivery.Source{Store: store}, directory, *isOnce)
 		})
 	})
 }
 
-// removeFilesIfDenied removes the files of all keys if a quorum has ended the session's access. It returns err.
-func removeFilesIfDenied(err error, session *client.Session, applyUpdate func(delivery.Update)) error {
-	if isAccessWithdrawn(err, session.GetExpiryTime()) {
-		applyUpdate(delivery.Update{IsComplete: true})
+// synchronizeFiles removes a file only if a quorum reports that its key has no value, or that the access has ended.
+func synchronizeFiles(
+	ctx context.Context, call *invocation, source delivery.Source, directory *delivery.Directory, isOnce bool,
+) error {
+	directory.SelectKey(source.KeyName)
+	printer := &fileEventPrinter{call: call}
+	applyUpdate := func(update delivery.Update) { printer.printEvents(directory.Apply(update)) }
+	removeFilesIfWithdrawn := func(err error) (isWithdrawn bool) {
+		if isWithdrawn = isAccessWithdrawn(err, source.Session.GetExpiryTime()); isWithdrawn {
+			applyUpdate(delivery.Update{IsComplete: true})
+		}
+		return isWithdrawn
 	}
-	return err
+	if isOnce {
+		_, err := source.ApplySnapshot(call.command.Context(), 0, applyUpdate)
+		if removeFilesIfWithdrawn(err); err == nil && len(printer.failedNames) > 0 {
+			return addHint(fmt.Errorf("files not updated: %d", len(printer.failedNames)),
+				"Correct the causes above, then run the command again. The other files are current.")
+		}
+		return err
+	}
+	return delivery.FollowPrefix(ctx, source, applyUpdate, func(err error) error {
+		isWithdrawn, consequence := removeFilesIfWithdrawn(err), "The files stay unchanged"
+		switch {
+		case isWithdrawn && errors.Is(err, client.ErrRejected):
+			return err
+		case isWithdrawn:
+			consequence = "The files are removed until a new login succeeds"
+		case errors.Is(err, client.ErrDataKey):
+			consequence = "The files of unreadable keys stay unchanged"
+		case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied) && !call.awaitsFreshJWT(err):
+			return err
+		}
+		fmt.Fprintf(call.command.ErrOrStderr(), "%s; retrying: %v\n", consequence, err)
+		return nil
+	})
 }
 
 // fileEventPrinter prints a failure once, although every update repeats it.

@@ -69,8 +69,12 @@ type Directory struct {
 	lock   *os.File
 	prefix string
 	access FileAccess
+	// keyName, if not empty, is the only name that updates describe.
+	keyName string
 	// values is the expected content of each file, as of the last update.
-	values         map[string][]byte
+	values map[string][]byte
+	// unreadableNames have a value that the last complete update could not decrypt.
+	unreadableNames map[string]bool
 	inspectionTime time.Time
 	// comparedFiles holds the status that each file had before its content was last compared.
 	comparedFiles map[string]fileStatus
@@ -150,6 +154,9 @@ func (d *Directory) ListBlockingDirectories() (paths []string) {
 	return paths
 }
 
+// SelectKey limits complete updates to the key keyName, unless that is empty. The other owned files then stay.
+func (d *Directory) SelectKey(keyName string) { d.keyName = keyName }
+
 // Close releases the lock and leaves the files.
 func (d *Directory) Close() error { return errors.Join(d.lock.Close(), d.root.Close()) }
 
@@ -158,14 +165,15 @@ func (d *Directory) Close() error { return errors.Join(d.lock.Close(), d.root.Cl
 func (d *Directory) Apply(update Update) []FileEvent {
 	if update.IsComplete {
 		previous := d.values
-		d.values, d.pendingWrites, d.pendingRemovals = map[string][]byte{}, map[string][]byte{}, maps.Clone(d.ownedNames)
+		d.values, d.pendingWrites, d.unreadableNames = map[string][]byte{}, map[string][]byte{}, map[string]bool{}
 		d.inspectionTime = time.Now()
 		for _, name := range update.UnreadableNames {
-			delete(d.pendingRemovals, name)
+			d.unreadableNames[name] = true
 			if value, isKnown := previous[name]; isKnown {
 				d.values[name], d.pendingWrites[name] = value, value
 			}
 		}
+		d.scheduleRemovals()
 	}
 	for _, name := range update.RemovedNames {
 		delete(d.values, name)
@@ -191,6 +199,15 @@ func (d *Directory) Apply(update Update) []FileEvent {
 	return slices.Concat(events, claimEvents, d.writeFiles(names))
 }
 
+// scheduleRemovals selects the owned files whose keys are known to have no value.
+func (d *Directory) scheduleRemovals() {
+	d.pendingRemovals = maps.Clone(d.ownedNames)
+	maps.DeleteFunc(d.pendingRemovals, func(name string, _ bool) bool {
+		_, hasValue := d.values[name]
+		return hasValue || d.unreadableNames[name] || (d.keyName != "" && name != d.keyName)
+	})
+}
+
 // repairDirectories creates the output directory and the temporary directory again if they were removed.
 func (d *Directory) repairDirectories() error {
 	opened, err := d.lock.Stat()
@@ -210,8 +227,9 @@ func (d *Directory) repairDirectories() error {
 			}
 		}
 		replacement.claimNames(false)
-		replacement.values, replacement.pendingWrites, replacement.pendingRemovals = d.values, maps.Clone(d.values), maps.Clone(replacement.ownedNames)
-		maps.DeleteFunc(replacement.pendingRemovals, func(name string, _ bool) bool { _, hasValue := d.values[name]; return hasValue })
+		replacement.values, replacement.pendingWrites = d.values, maps.Clone(d.values)
+		replacement.keyName, replacement.unreadableNames = d.keyName, d.unreadableNames
+		replacement.scheduleRemovals()
 		*d = *replacement
 	}
 	return d.root.MkdirAll(temporaryDirectory, directoryMode)

@@ -3,17 +3,15 @@
 package delivery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/cli/importexport"
 	"github.com/rivenmoor/heptad/internal/cli/secretfile"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -37,11 +35,11 @@ type Update struct {
 // an empty one each idleInterval, also while a read waits. After a failed read it starts over with a
 // complete update, unless handleError returns an error. It returns nil when ctx ends, and never calls
 // apply or handleError concurrently.
-func FollowPrefix(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
+func FollowPrefix(ctx context.Context, source Source, apply func(Update), handleError func(error) error) error {
 	follower := &serialFollower{apply: apply, handleError: handleError}
 	defer follower.stop()
 	for {
-		err := followWatch(ctx, store, follower.applyUpdate, follower.reportError)
+		err := followWatch(ctx, source, follower.applyUpdate, follower.reportError)
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -91,49 +89,31 @@ func (f *serialFollower) stop() {
 	f.isStopped = true
 }
 
-func followWatch(ctx context.Context, store importexport.Store, apply func(Update), handleError func(error) error) error {
-	startContext, cancel := context.WithTimeout(ctx, store.Timeout)
-	watcher, err := store.Session.Watch(startContext, store.Prefix+store.KeyName, client.WatchOptions{})
-	cancel()
+func followWatch(ctx context.Context, source Source, apply func(Update), handleError func(error) error) error {
+	watcher, err := source.startWatch(ctx)
 	if err != nil {
 		return err
 	}
 	defer watcher.Close()
 	// The watch starts first, so no change falls between it and this read.
-	sequence, err := ApplySnapshot(ctx, store, 0, apply)
+	sequence, err := source.ApplySnapshot(ctx, 0, apply)
 	if err != nil {
 		return err
 	}
 	for ctx.Err() == nil {
 		changes, err := watcher.Next(ctx)
 		// A watch survives an outage, which spares the replicas a complete read by every follower.
-		if err != nil && (ctx.Err() != nil || !errors.Is(err, client.ErrNoQuorum) || handleError(err) != nil) {
+		isOutage := errors.Is(err, client.ErrNoQuorum) && GetVerdict(err) == wire.Code_CODE_UNSPECIFIED
+		if err != nil && (ctx.Err() != nil || !isOutage || handleError(err) != nil) {
 			return err
 		}
 		// Reading only the keys of changes would mix their latest values with the earlier values of keys
 		// whose changes are yet to arrive.
 		if index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence }); index >= 0 {
-			if sequence, err = ApplySnapshot(ctx, store, changes[index].Sequence, apply); err != nil {
+			if sequence, err = source.ApplySnapshot(ctx, changes[index].Sequence, apply); err != nil {
 				return err
 			}
 		}
 	}
 	return ctx.Err()
-}
-
-// ApplySnapshot passes apply the changes from fromSequence, or all keys for 0, and returns the point that they
-// reach. It does so also before it fails for unreadable keys.
-func ApplySnapshot(ctx context.Context, store importexport.Store, fromSequence uint64, apply func(Update)) (sequence uint64, err error) {
-	snapshot, entries, err := store.ReadSnapshot(ctx, fromSequence)
-	if ctx.Err() != nil || err != nil && len(snapshot.UnreadableKeys) == 0 {
-		return 0, cmp.Or(err, ctx.Err())
-	}
-	convertToNames := func(keys []string) (names []string) {
-		for _, key := range keys {
-			names = append(names, strings.TrimPrefix(key, store.Prefix))
-		}
-		return names
-	}
-	apply(Update{Entries: entries, RemovedNames: convertToNames(snapshot.RemovedKeys), UnreadableNames: convertToNames(snapshot.UnreadableKeys), IsComplete: fromSequence == 0})
-	return snapshot.Sequence, err
 }

@@ -43,6 +43,15 @@ type VariableOptions struct {
 	SplitsFields bool
 }
 
+// MaySelect reports whether the entry entryName can yield a selected variable, whatever its value.
+func (o VariableOptions) MaySelect(entryName string) bool {
+	name := o.NamePrefix + ConvertToVariableName(entryName)
+	fieldPrefix := o.NamePrefix + ConvertToVariableName(entryName+"/")
+	return len(o.SelectedNames) == 0 || slices.ContainsFunc(o.SelectedNames, func(selected string) bool {
+		return selected == name || (o.SplitsFields && strings.HasPrefix(selected, fieldPrefix))
+	})
+}
+
 // Variable is an environment variable, and the name of the entry that it came from.
 type Variable struct {
 	Name, Source string

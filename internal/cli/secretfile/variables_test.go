@@ -49,3 +49,12 @@ func TestEachFieldBecomesAVariable(t *testing.T) {
 	_, err = EncodeEnv(append(entries, Entry{Name: "db-user"}), VariableOptions{SplitsFields: true})
 	require.ErrorContains(t, err, "both map to the variable DB_USER")
 }
+
+func TestMaySelectCoversTheFieldsOfAnEntry(t *testing.T) {
+	options := VariableOptions{NamePrefix: "APP_", SelectedNames: []string{"APP_DB_USER"}}
+	require.True(t, options.MaySelect("db/user"))
+	require.False(t, options.MaySelect("db"))
+	options.SplitsFields = true
+	require.True(t, options.MaySelect("db"))
+	require.False(t, options.MaySelect("d"))
+}

@@ -82,7 +82,7 @@ func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query 
 		return nil, fmt.Errorf("%w: %s is revoked, or its company does not vote", issuerapi.ErrDenied, subject.Id)
 	case wire.Code_CODE_DENIED:
 		return nil, fmt.Errorf("%w: %s has no access", issuerapi.ErrDenied, subject.Id)
-	case wire.Code_CODE_NOT_FOUND:
+	case wire.Code_CODE_NOT_FOUND, wire.Code_CODE_NAMESPACE_NOT_FOUND:
 		return nil, fmt.Errorf("%w: the cluster has no such record", issuerapi.ErrNotFound)
 	default:
 		return nil, fmt.Errorf("%w: the cluster answered %s", issuerapi.ErrInvalid, result.GetCode())

@@ -38,7 +38,7 @@ func (f *fixture) testOnePoint(t *testing.T) {
 
 	names, appliedCount := map[string]bool{}, 0
 	store := importexport.Store{Session: f.session, Prefix: prefix, Timeout: endtoend.OperationTimeout}
-	require.NoError(t, delivery.FollowPrefix(ctx, store, func(update delivery.Update) {
+	require.NoError(t, delivery.FollowPrefix(ctx, delivery.Source{Store: store}, func(update delivery.Update) {
 		for _, name := range update.RemovedNames {
 			delete(names, name)
 		}
