@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
 	"sigs.k8s.io/secrets-store-csi-driver/provider/v1alpha1"
 
 	"github.com/rivenmoor/heptad/client"
@@ -123,7 +124,6 @@ func readFiles(ctx context.Context, session *client.Session, objects []object) (
 	if len(files) == 0 {
 		addFile(emptyMarkerPath, defaultFileMode, nil, 0)
 	}
-	totalBytes := 0
 	for _, file := range files {
 		secret := currentSecrets[file.Key]
 		if file.version != 0 {
@@ -136,11 +136,11 @@ func readFiles(ctx context.Context, session *client.Session, objects []object) (
 				return nil, fmt.Errorf("%w: %s: %w", client.ErrInvalid, file.Key, err)
 			}
 		}
-		totalBytes += len(secret.Value)
-		if totalBytes > maxVolumeBytes {
-			return nil, fmt.Errorf("%w: the files exceed %d bytes; split them among volumes", client.ErrInvalid, maxVolumeBytes)
-		}
 		addFile(file.Path, file.mode, secret.Value, secret.Version)
+		if proto.Size(response) > maxVolumeBytes {
+			return nil, fmt.Errorf("%w: the files and their paths exceed %d bytes; split them among volumes",
+				client.ErrInvalid, maxVolumeBytes)
+		}
 	}
 	return response, nil
 }

@@ -122,11 +122,12 @@ func (p *provider) Mount(ctx context.Context, request *v1alpha1.MountRequest) (r
 func (p *provider) readVolume(ctx context.Context, v volume) (response *v1alpha1.MountResponse, err error) {
 	ctx, cancel := context.WithTimeout(ctx, p.settings.Timeout.Duration)
 	defer cancel()
-	if err := p.mountPermits.Acquire(ctx, 1); err != nil {
-		return nil, fmt.Errorf("wait behind %d other mounts: %w", maxConcurrentMountCount, err)
-	}
-	defer p.mountPermits.Release(1)
+	// A mount that waits for its login holds no permit, so it delays none that has a session.
 	err = p.runWithSession(ctx, v, func(session *client.Session) (err error) {
+		if err := p.mountPermits.Acquire(ctx, 1); err != nil {
+			return fmt.Errorf("wait behind %d other mounts: %w", maxConcurrentMountCount, err)
+		}
+		defer p.mountPermits.Release(1)
 		response, err = readFiles(ctx, session, v.objects)
 		return err
 	})

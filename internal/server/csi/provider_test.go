@@ -1,6 +1,7 @@
 package csi_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"os/exec"
@@ -102,6 +103,8 @@ func TestProvider(t *testing.T) {
 	t.Run("ConcurrentTransactions", f.testConcurrentTransactions)
 	t.Run("Errors", f.testErrors)
 	t.Run("CachedSessions", f.testCachedSessions)
+	t.Run("LargestVolume", f.testLargestVolume)
+	t.Run("DeniedVolumeKeepsSession", f.testDeniedVolumeKeepsSession)
 	t.Run("ReloadAndLostQuorum", f.testReloadAndLostQuorum)
 }
 
@@ -207,6 +210,33 @@ func (f *fixture) testCachedSessions(t *testing.T) {
 	require.NoError(t, err)
 	_, err = f.mountObjects(t, jwt, passwordObject)
 	require.Equal(t, codes.PermissionDenied, status.Code(err), "%v", err)
+}
+
+func (f *fixture) testLargestVolume(t *testing.T) {
+	jwt, objects := f.signToken("api"), ""
+	for index := range 4 {
+		objects += fmt.Sprintf("- {key: org1/default/quarter, path: %d}\n", index)
+	}
+	f.putValue(t, "quarter", strings.Repeat("x", 1<<20-64))
+	_, err := f.mountObjects(t, jwt, objects)
+	require.NoError(t, err)
+	f.putValue(t, "quarter", strings.Repeat("x", 1<<20))
+	_, err = f.mountObjects(t, jwt, objects)
+	require.Equal(t, codes.InvalidArgument, status.Code(err), "%v", err)
+	require.ErrorContains(t, err, "split them among volumes")
+}
+
+func (f *fixture) testDeniedVolumeKeepsSession(t *testing.T) {
+	jwt, expected := f.signToken("two-volumes"), map[string]string{"password": "hunter2"}
+	f.requireFiles(t, jwt, passwordObject, expected)
+	f.cluster.KillIssuers(0)
+	defer f.cluster.StartIssuers(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // It ends the wait for a new login.
+	defer cancel()
+	parameters := map[string]string{"objects": "- key: org2/default/other"}
+	_, err := f.driver.Mount(ctx, csitest.BuildMountRequest(t, jwt, time.Now().Add(time.Hour), parameters))
+	require.Error(t, err)
+	f.requireFiles(t, jwt, passwordObject, expected)
 }
 
 func (f *fixture) testReloadAndLostQuorum(t *testing.T) {

@@ -29,23 +29,30 @@ type cachedSession struct {
 }
 
 // runWithSession calls run with a session of the volume's pod. If a cached session is denied, for example because
-// its CA is revoked, it logs in again.
+// its CA is revoked, it logs in again. The pod's other volumes keep that session, unless the new one is not denied.
 func (p *provider) runWithSession(ctx context.Context, v volume, run func(*client.Session) error) error {
 	key := sessionKey{jwtDigest: sha256.Sum256([]byte(v.token.JWT)), role: v.role}
-	if cached, isCached := p.sessions.Get(key); isCached && time.Now().Before(cached.expiryTime) {
-		if err := run(cached.session); !errors.Is(err, client.ErrDenied) && !errors.Is(err, client.ErrClosed) {
+	var denial error
+	cached, isCached := p.sessions.Get(key)
+	if isCached && time.Now().Before(cached.expiryTime) {
+		if err := run(cached.session); errors.Is(err, client.ErrDenied) {
+			denial = err
+		} else if !errors.Is(err, client.ErrClosed) {
 			return err
 		}
-		p.sessions.Remove(key)
 	}
 	session, err := p.host.LogIn(ctx, client.LoginConfig{
 		Company: p.settings.Company, IssuerAddress: p.settings.IssuerAddress.String(), IsRenewalDisabled: true,
 		Role: cmp.Or(v.role, p.settings.JWTRole), GetJWT: func() (string, error) { return v.token.JWT, nil },
 	})
 	if err != nil {
-		return err
+		return errors.Join(denial, err)
 	}
 	err = run(session) // The session is not cached yet, so no eviction can close it.
+	isUsable := denial == nil || !errors.Is(err, client.ErrDenied)
+	if current, _ := p.sessions.Peek(key); isCached && isUsable && current.session == cached.session {
+		p.sessions.Remove(key)
+	}
 	lifetime := min(maxSessionAge, time.Until(v.token.ExpiryTime), time.Until(session.GetExpiryTime())-p.settings.Timeout.Duration)
 	if wasCached, _ := p.sessions.ContainsOrAdd(key, cachedSession{session, time.Now().Add(lifetime)}); wasCached {
 		closeSession(key, cachedSession{session: session})
