@@ -21,6 +21,8 @@ import (
 // resumptionTimeout bounds how long one Next waits for a new login after the refusal of a certificate.
 const resumptionTimeout = 10 * time.Second
 
+var errResumptionTimeout = fmt.Errorf("the watch has not resumed within %s", resumptionTimeout)
+
 // Cursor is a position in the change log of one namespace. Its text form is "SEQUENCE.OFFSET".
 type Cursor struct {
 	Sequence uint64
@@ -174,7 +176,7 @@ func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause 
 	if !w.session.renewer.isReplaceable(w.notAfter) {
 		return cause
 	}
-	ctx, cancel := context.WithTimeout(ctx, resumptionTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, resumptionTimeout, errResumptionTimeout)
 	defer cancel()
 	w.cancelResumption.Store(&cancel)
 	err := cause
@@ -186,6 +188,9 @@ func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause 
 	}
 	if err != nil && w.isClosed.Load() {
 		return convertWatchError(clientcore.ErrClosed, w.keyOrPrefix)
+	}
+	if errors.Is(err, context.DeadlineExceeded) && errors.Is(context.Cause(ctx), errResumptionTimeout) {
+		return fmt.Errorf("%w: %w", ErrNoQuorum, err) // The caller of Next tries again after that.
 	}
 	return err
 }

@@ -20,6 +20,8 @@ type SecretWatcher struct {
 	watcher Watcher
 	// lastChange identifies the last result of Next, and is nil before the first.
 	lastChange *secretChange
+	// expiryTime is the DeletionTime of the last value read, or zero.
+	expiryTime time.Time
 	// deniedErr has ended the watch.
 	deniedErr error
 }
@@ -51,7 +53,7 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 		watch := w.watcher.watch.Load()
 		var secret Secret
 		var err error
-		sequence, watchErr := watch.WaitUntilDue(ctx)
+		sequence, watchErr := w.waitUntilDue(ctx, watch)
 		if watchErr == nil {
 			watchErr = watch.RunRead(ctx, func(ctx context.Context) { secret, err = w.readSecret(ctx, sequence) })
 		}
@@ -69,6 +71,9 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 			return Secret{}, err
 		}
 		watch.MarkRead(max(sequence, secret.ChangeSequence))
+		if w.expiryTime = secret.DeletionTime; err != nil {
+			w.expiryTime = time.Time{}
+		}
 		change := secretChange{sequence: secret.ChangeSequence, index: secret.ChangeIndex, isFound: err == nil}
 		if w.lastChange == nil || *w.lastChange != change {
 			w.lastChange = &change
@@ -76,6 +81,17 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 		}
 	}
 	return Secret{}, w.deniedErr
+}
+
+// waitUntilDue also returns, with the sequence 0, once the last value should have expired.
+func (w *SecretWatcher) waitUntilDue(ctx context.Context, watch *connpool.Watch) (sequence uint64, err error) {
+	expiryContext, cancel := connpool.WithExpiryDeadline(ctx, w.expiryTime)
+	defer cancel()
+	sequence, err = watch.WaitUntilDue(expiryContext)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && expiryContext.Err() != nil {
+		return 0, nil
+	}
+	return sequence, err
 }
 
 // readSecret makes ErrDataKey of an issuer's denial while the session may read the key, because a later value is

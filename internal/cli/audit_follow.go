@@ -23,12 +23,20 @@ const (
 	auditGapTimeout = time.Minute
 )
 
-var errAuditGap = errors.New("no replica supplied the next entry")
+var (
+	errAuditGap        = errors.New("no replica supplied the next entry")
+	errFirstEntryFound = errors.New("the first selected entry is found")
+)
+
+// auditLister is Session.ListAudit.
+type auditLister func(context.Context, client.AuditOptions, func(client.AuditEntry) error) (client.AuditSummary, error)
 
 // auditCursor is the content of --cursor-file.
 type auditCursor struct {
 	Company   string `json:"company"`
 	LastIndex uint64 `json:"last_index"`
+	// IsAtStart tells a LastIndex of 0 that precedes the first selected entry from one that is not known yet.
+	IsAtStart bool `json:"is_at_start,omitzero"`
 	// Since is --since of the first start.
 	Since time.Time              `json:"since,omitzero"`
 	Reads client.AuditReadCursor `json:"reads,omitzero"`
@@ -50,8 +58,8 @@ type auditGapRecord struct {
 
 // auditFollower prints a company's changes and reads as they happen, each at least once.
 type auditFollower struct {
-	session *client.Session
-	stream  *auditStream
+	listAudit auditLister
+	stream    *auditStream
 	// options select the first entry.
 	options client.AuditOptions
 	// cursorPath is empty if the position is not saved.
@@ -67,12 +75,12 @@ type auditFollower struct {
 
 // followLogs returns nil once ctx has ended. After a restore it is called again, with a session of the new cluster.
 func (f *auditFollower) followLogs(ctx context.Context, session *client.Session, call *invocation) error {
-	f.session, f.stream = session, newAuditStream(call)
+	f.listAudit, f.stream = session.ListAudit, newAuditStream(call)
 	f.options.OnPage = f.stream.restartTimeout
-	if err := f.loadCursor(f.session.GetCompany()); err != nil {
+	if err := f.loadCursor(session.GetCompany()); err != nil {
 		return err
 	}
-	f.reads = f.session.FollowAuditReads(ctx, f.cursor.Reads, func(read *client.MergedAuditRead) error {
+	f.reads = session.FollowAuditReads(ctx, f.cursor.Reads, func(read *client.MergedAuditRead) error {
 		return f.stream.printLine(&auditReadRecord{Company: f.cursor.Company, Log: "reads", MergedAuditRead: read})
 	})
 	err := f.pollLogs(ctx)
@@ -81,7 +89,9 @@ func (f *auditFollower) followLogs(ctx context.Context, session *client.Session,
 
 func (f *auditFollower) pollLogs(ctx context.Context) error {
 	for hasFailed := false; ; {
-		err := f.printNewChanges(ctx)
+		pollContext, stopTimeout := f.stream.startTimeout(ctx)
+		err := f.printNewChanges(pollContext)
+		stopTimeout()
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -122,32 +132,60 @@ func (f *auditFollower) printNewReads(ctx context.Context) (hasBacklog bool, err
 	return hasBacklog, err
 }
 
+// printNewChanges accounts for every index after the cursor, by its entry or by a gap.
 func (f *auditFollower) printNewChanges(ctx context.Context) error {
-	ctx, stopTimeout := f.stream.startTimeout(ctx)
-	defer stopTimeout()
-	if f.cursor.LastIndex != 0 {
-		f.options = client.AuditOptions{FromIndex: f.cursor.LastIndex + 1, OnPage: f.options.OnPage}
+	if f.cursor.LastIndex == 0 && !f.cursor.IsAtStart {
+		if err := f.findStart(ctx); err != nil {
+			return err
+		}
 	}
-	nextIndex := f.options.FromIndex
-	_, err := f.session.ListAudit(ctx, f.options, func(entry client.AuditEntry) error {
-		if nextIndex != 0 && entry.Index > nextIndex {
-			if err := f.printGap(client.AuditGap{FirstIndex: nextIndex, LastIndex: entry.Index - 1}); err != nil {
+	skipThrough := func(lastIndex uint64) error {
+		if lastIndex > f.cursor.LastIndex {
+			if err := f.printGap(client.AuditGap{FirstIndex: f.cursor.LastIndex + 1, LastIndex: lastIndex}); err != nil {
 				return err
 			}
 		}
-		if err := f.stream.printLine(&entry); err != nil {
+		f.cursor.LastIndex, f.gapStartTime = max(f.cursor.LastIndex, lastIndex), time.Time{}
+		return nil
+	}
+	options := client.AuditOptions{FromIndex: f.cursor.LastIndex + 1, OnPage: f.options.OnPage}
+	summary, err := f.listAudit(ctx, options, func(entry client.AuditEntry) error {
+		err := skipThrough(entry.Index - 1)
+		if err == nil && !entry.Time.Before(f.cursor.Since) {
+			err = f.stream.printLine(&entry)
+		}
+		if err != nil {
 			return err
 		}
-		f.cursor.LastIndex, nextIndex, f.gapStartTime = entry.Index, entry.Index+1, time.Time{}
-		if entry.Index%audit.AnchorInterval == 0 {
+		if f.cursor.LastIndex = entry.Index; entry.Index%audit.AnchorInterval == 0 {
 			return f.saveCursor()
 		}
 		return nil
 	})
-	if err == nil {
-		f.options.LastCount = 0 // It would skip entries that an empty history gains later.
+	if err != nil {
+		return err
 	}
-	return err
+	return skipThrough(summary.HeadIndex)
+}
+
+// findStart moves the cursor just before the first index that the options select, whether or not its entry exists
+// yet. Without options, the selection starts at the oldest entry that a replica holds.
+func (f *auditFollower) findStart(ctx context.Context) error {
+	var firstIndex uint64
+	summary, err := f.listAudit(ctx, f.options, func(entry client.AuditEntry) error {
+		firstIndex = entry.Index
+		return errFirstEntryFound
+	})
+	if err != nil && !errors.Is(err, errFirstEntryFound) {
+		return err
+	}
+	hasSelection := f.options.FromIndex != 0 || f.options.LastCount != 0 || !f.options.Since.IsZero()
+	if len(summary.Gaps) > 0 && (hasSelection || firstIndex == 0) {
+		firstIndex = summary.Gaps[0].FirstIndex
+	}
+	f.cursor.LastIndex = cmp.Or(firstIndex, summary.HeadIndex+1) - 1
+	f.cursor.IsAtStart = f.cursor.LastIndex == 0
+	return nil
 }
 
 // printGap returns errAuditGap until auditGapTimeout has passed, because a replica that has the entries may return.

@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/delivery"
 	"github.com/rivenmoor/heptad/internal/cli/secretfile"
 )
 
@@ -46,7 +47,7 @@ After an error, nothing is printed. --timeout applies to each request.`,
 			return err
 		}
 		store.Session = session
-		entries, err := store.ReadAll(command.Context())
+		entries, err := delivery.Source{Store: store, IsNeeded: options.MaySelect}.ReadAll(command.Context())
 		if err != nil {
 			return err
 		}

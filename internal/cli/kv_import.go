@@ -34,7 +34,16 @@ func (i *invocation) parseStore() (importexport.Store, error) {
 }
 
 func addKeyFlag(command *cobra.Command) *string {
-	return command.Flags().String("key", "", "read only the key `NAME` under PREFIX, which needs a grant on that key alone")
+	keyName := new(string)
+	usage := "read only the key `NAME` under PREFIX, which needs a grant on that key alone"
+	command.Flags().Func("key", usage, func(name string) error {
+		if command.Flags().Changed("key") {
+			return errors.New("expected only one; run the command once per key")
+		}
+		*keyName = name
+		return nil
+	})
+	return keyName
 }
 
 // parseReadStore is parseStore for a command with the flag of addKeyFlag.

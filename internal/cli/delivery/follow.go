@@ -3,14 +3,16 @@
 package delivery
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"slices"
+	"maps"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/secretfile"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -29,6 +31,8 @@ type Update struct {
 	UnreadableNames []string
 	// IsComplete reports that no key other than Entries and UnreadableNames has a value.
 	IsComplete bool
+	// expiryTimes holds, by name, when those of Entries expire that have an expiry.
+	expiryTimes map[string]time.Time
 }
 
 // FollowPrefix passes a complete update to apply, then one for each batch of changes. In between it passes
@@ -95,25 +99,61 @@ func followWatch(ctx context.Context, source Source, apply func(Update), handleE
 		return err
 	}
 	defer watcher.Close()
+	expiryTimes := map[string]time.Time{}
+	recordAndApply := func(update Update) {
+		for _, name := range update.RemovedNames {
+			delete(expiryTimes, name)
+		}
+		for _, entry := range update.Entries {
+			delete(expiryTimes, entry.Name)
+		}
+		maps.Copy(expiryTimes, update.expiryTimes)
+		apply(update)
+	}
 	// The watch starts first, so no change falls between it and this read.
-	sequence, err := source.ApplySnapshot(ctx, 0, apply)
-	if err != nil {
-		return err
-	}
-	for ctx.Err() == nil {
-		changes, err := watcher.Next(ctx)
-		// A watch survives an outage, which spares the replicas a complete read by every follower.
-		isOutage := errors.Is(err, client.ErrNoQuorum) && GetVerdict(err) == wire.Code_CODE_UNSPECIFIED
-		if err != nil && (ctx.Err() != nil || !isOutage || handleError(err) != nil) {
-			return err
-		}
-		// Reading only the keys of changes would mix their latest values with the earlier values of keys
-		// whose changes are yet to arrive.
-		if index := slices.IndexFunc(changes, func(change client.Change) bool { return change.Sequence > sequence }); index >= 0 {
-			if sequence, err = source.ApplySnapshot(ctx, changes[index].Sequence, apply); err != nil {
-				return err
-			}
+	sequence, err := source.ApplySnapshot(ctx, 0, recordAndApply)
+	for err == nil && ctx.Err() == nil {
+		var fromSequence uint64
+		if fromSequence, err = waitForChange(ctx, watcher, sequence, findEarliestTime(expiryTimes)); fromSequence != 0 {
+			// Reading only the keys of changes would mix their latest values with the earlier values of keys
+			// whose changes are yet to arrive.
+			sequence, err = source.ApplySnapshot(ctx, fromSequence, recordAndApply)
+		} else if isOutage(err) && ctx.Err() == nil && handleError(err) == nil {
+			err = nil // A watch survives an outage, which spares the replicas a complete read by every follower.
 		}
 	}
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
+}
+
+func isOutage(err error) bool {
+	return errors.Is(err, client.ErrNoQuorum) && GetVerdict(err) == wire.Code_CODE_UNSPECIFIED
+}
+
+// waitForChange returns the first block after sequence that may have changed a key, or 0 if there is none yet.
+func waitForChange(
+	ctx context.Context, watcher *client.Watcher, sequence uint64, expiryTime time.Time,
+) (fromSequence uint64, err error) {
+	expiryContext, cancel := connpool.WithExpiryDeadline(ctx, expiryTime)
+	defer cancel()
+	changes, err := watcher.Next(expiryContext)
+	isExpiryDue := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && expiryContext.Err() != nil
+	if isExpiryDue && GetVerdict(err) == wire.Code_CODE_UNSPECIFIED {
+		return max(sequence+1, watcher.GetCursor().Sequence), nil
+	}
+	for _, change := range changes {
+		if change.Sequence > sequence {
+			return change.Sequence, nil
+		}
+	}
+	return 0, err
+}
+
+// findEarliestTime returns the zero time if times is empty.
+func findEarliestTime(times map[string]time.Time) (earliest time.Time) {
+	for _, candidate := range times {
+		if earliest.IsZero() || candidate.Before(earliest) {
+			earliest = candidate
+		}
+	}
+	return earliest
 }

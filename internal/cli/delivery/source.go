@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/importexport"
@@ -49,7 +50,12 @@ func (s Source) ApplySnapshot(
 	if ctx.Err() != nil || (err != nil && len(snapshot.UnreadableKeys) == 0) {
 		return 0, cmp.Or(err, ctx.Err())
 	}
-	update := Update{Entries: entries, IsComplete: fromSequence == 0}
+	update := Update{Entries: entries, IsComplete: fromSequence == 0, expiryTimes: map[string]time.Time{}}
+	for key, secret := range snapshot.Secrets {
+		if !secret.DeletionTime.IsZero() {
+			update.expiryTimes[strings.TrimPrefix(key, s.Prefix)] = secret.DeletionTime
+		}
+	}
 	for _, key := range snapshot.RemovedKeys {
 		update.RemovedNames = append(update.RemovedNames, strings.TrimPrefix(key, s.Prefix))
 	}

@@ -95,8 +95,8 @@ type Agent struct {
 	bytes *fairQueue
 	// backgroundChecks bounds the revocation and lineage checks that reloads start.
 	backgroundChecks *fairQueue
-	// subscriptionCount counts the open event streams.
-	subscriptionCount atomic.Int64
+	// subscriptionCount counts the open event streams, and watchCount their watches.
+	subscriptionCount, watchCount atomic.Int64
 	// keyLocks orders the patches of each key.
 	keyLocks *keyedQueues
 	logins   *loginSet

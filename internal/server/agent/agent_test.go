@@ -73,6 +73,8 @@ func TestAgent(t *testing.T) {
 			"Events":                                   f.testEvents, "EventsFollowAccess": f.testEventsFollowAccess, "StaticCredentials": f.testStaticCredentials,
 			"EventsAcrossWiderGrant":         f.testEventsAcrossWiderGrant,
 			"EventsOfReplacedVersions":       f.testEventsOfReplacedVersions,
+			"ScanIncludesGrantedScopes":      f.testScanIncludesGrantedScopes,
+			"ReaderCannotPatch":              f.testReaderCannotPatch,
 			"EventsOfGrantedPrefixes":        f.testEventsOfGrantedPrefixes,
 			"IdleTokenFileFollowsRevocation": f.testIdleTokenFileFollowsRevocation,
 		} {
@@ -93,6 +95,7 @@ func TestAgent(t *testing.T) {
 	t.Run("ConcurrentPatches", f.testConcurrentPatches)
 	t.Run("JWTLoginLimit", f.testJWTLoginLimit)
 	t.Run("RefusedSubscriptions", f.testRefusedSubscriptions)
+	t.Run("WatchesAreShared", f.testWatchesAreShared)
 	t.Run("LargeReadBacklog", f.testLargeReadBacklog)
 	t.Run("PausedPrimaries", f.testPausedPrimaries)
 	t.Run("NoQuorum", f.testNoQuorum)

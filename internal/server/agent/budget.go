@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // Each workload has its own budget of requests and bytes in progress, so its backlog waits in the agent,
@@ -94,6 +95,26 @@ type workloadBudget struct {
 	// it, because the size of a value is unknown until it has arrived.
 	expectedValueBytes atomic.Int64
 	subscriptionCount  atomic.Int64
+	watchCount         atomic.Int64
+}
+
+// watchBudget shares the watches of the agent's one Client. A workload holds no more than remain free, so it takes
+// at most half of what the others leave.
+type watchBudget struct{ workloadCount, agentCount *atomic.Int64 }
+
+func (b watchBudget) acquireWatch() error {
+	workloadCount, agentCount := b.workloadCount.Add(1), b.agentCount.Add(1)
+	if workloadCount > wire.MaxSubscriptionsPerConnection-agentCount {
+		b.releaseWatch()
+		return newStatusError(http.StatusTooManyRequests, "subscriptions need too many watches: workload=%d agent=%d",
+			workloadCount-1, agentCount-1)
+	}
+	return nil
+}
+
+func (b watchBudget) releaseWatch() {
+	b.workloadCount.Add(-1)
+	b.agentCount.Add(-1)
 }
 
 func newWorkloadBudget() *workloadBudget {

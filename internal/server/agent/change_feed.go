@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +25,7 @@ var errNothingToWatch = fmt.Errorf("%w: the identity may read no key", client.Er
 type changeFeed struct {
 	session *client.Session
 	timeout time.Duration
+	budget  watchBudget
 	batches chan []client.Change
 	// ctx ends with the error after which the feed would miss changes.
 	ctx     context.Context
@@ -39,10 +39,12 @@ type changeFeed struct {
 	watches map[string]*feedWatch
 }
 
-func newChangeFeed(ctx context.Context, session *client.Session, timeout time.Duration) *changeFeed {
+func newChangeFeed(
+	ctx context.Context, session *client.Session, timeout time.Duration, budget watchBudget,
+) *changeFeed {
 	f := &changeFeed{
-		session: session, timeout: timeout, batches: make(chan []client.Change), denials: make(chan struct{}, 1),
-		watches: map[string]*feedWatch{},
+		session: session, timeout: timeout, budget: budget, batches: make(chan []client.Change),
+		denials: make(chan struct{}, 1), watches: map[string]*feedWatch{},
 	}
 	f.ctx, f.cancel = context.WithCancelCause(ctx)
 	return f
@@ -135,7 +137,7 @@ func (f *changeFeed) addWatches(from client.Cursor) error {
 	starts.SetLimit(maxSubscriptionReadCount)
 	for _, company := range f.session.GetClient().GetTrust().GetAllCompanies() {
 		lists.Go(func() error {
-			targetsByNamespace, err := f.listTargets(ctx, company)
+			targetsByNamespace, err := listTargets(ctx, f.session, company)
 			for _, targets := range targetsByNamespace {
 				starts.Go(func() (err error) {
 					for index := 0; index < len(targets) && err == nil; index++ {
@@ -153,26 +155,6 @@ func (f *changeFeed) addWatches(from client.Cursor) error {
 	return errors.Join(lists.Wait(), starts.Wait())
 }
 
-// listTargets returns the prefixes and keys of company that the session may be able to read, each before those inside it.
-func (f *changeFeed) listTargets(ctx context.Context, company string) (targetsByNamespace map[string][]string, err error) {
-	targetsByNamespace = map[string][]string{}
-	for namespace, err := range f.session.ListNamespaces(ctx, company) {
-		if err != nil {
-			return nil, err
-		}
-		targetsByNamespace[namespace] = []string{namespace + "/"}
-	}
-	grants, err := f.session.ListGrants(ctx, client.GrantFilter{Scope: company + "/"})
-	for _, grant := range grants {
-		segments := strings.SplitN(grant.Scope, "/", 3)
-		if isInsideNamespace := len(segments) == 3; isInsideNamespace && grant.Permission&client.PermissionRead != 0 {
-			namespace := company + "/" + segments[1]
-			targetsByNamespace[namespace] = append(targetsByNamespace[namespace], grant.Scope)
-		}
-	}
-	return targetsByNamespace, err
-}
-
 // addWatch watches target unless a watch covers it. The new watch continues those inside it, and a denied
 // one around it.
 func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cursor) error {
@@ -182,8 +164,12 @@ func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cu
 	predecessors := f.listWatches(func(other *feedWatch) bool {
 		return isCovered(other.target, target) || isCovered(target, other.target)
 	})
+	if err := f.budget.acquireWatch(); err != nil {
+		return err
+	}
 	watch, err := startFeedWatch(ctx, f.session, target, from, predecessors)
 	if err != nil {
+		f.budget.releaseWatch()
 		return err
 	}
 	f.mutex.Lock()
@@ -195,7 +181,10 @@ func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cu
 		}
 	}
 	f.watches[target] = watch
-	f.workers.Go(func() { f.handleWatchEnd(watch, watch.forwardChanges(f.ctx, predecessors, f.batches)) })
+	f.workers.Go(func() {
+		defer f.budget.releaseWatch()
+		f.handleWatchEnd(watch, watch.forwardChanges(f.ctx, predecessors, f.batches))
+	})
 	return nil
 }
 

@@ -190,7 +190,8 @@ func protectConnection(ctx context.Context) {
 	c.removeFromEvictable()
 }
 
-// unprotectConnection ends the exemption before the response is flushed, which a caller that does not read can block.
+// unprotectConnection ends the exemption before a wait that a caller without a token can prolong, such as the flush
+// of the response.
 func unprotectConnection(ctx context.Context) {
 	c := ctx.Value(connectionKey{}).(*limitedConnection)
 	c.limiter.mutex.Lock()

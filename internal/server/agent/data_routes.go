@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -180,9 +181,14 @@ func patchData(c *call) error {
 	if err := c.checkPatchAllowed(expectedVersion); err != nil {
 		return err
 	}
+	if permissions, err := c.session.GetPermissions(c.ctx, c.key); err != nil {
+		return err
+	} else if permissions&client.PermissionPut == 0 {
+		return fmt.Errorf("%s: %w", c.key, client.ErrDenied)
+	}
 	// Of n concurrent patches of one key only one would succeed per round, at a cost of n² writes, so they
-	// take turns. Only a caller that has just read the key can wait for its lock. The response is sent outside
-	// the lock, so a caller that does not read it delays nobody.
+	// take turns. Only a caller that may read and put the key can wait for its lock. The response is sent
+	// outside the lock, so a caller that does not read it delays nobody.
 	var secret client.Secret
 	var writtenVersion uint64
 	commit := func() error {
@@ -229,7 +235,7 @@ func (c *call) commitPatch(patch []byte, expectedVersion *int64) (previous clien
 	case !c.tryReserveBytes(int(computePatchBytes(int64(len(patch)), len(secret.Value)))):
 		return client.Secret{}, 0, errReservationTooSmall
 	}
-	merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch, 0)
+	merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch)
 	if err != nil {
 		return client.Secret{}, 0, err
 	}

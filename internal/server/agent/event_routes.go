@@ -42,7 +42,8 @@ func subscribeToEvents(c *call) error {
 	if err := c.agent.checkLineage(c.ctx, c.token); err != nil {
 		return err
 	}
-	feed := newChangeFeed(c.request.Context(), c.session, c.agent.config.Timeout)
+	budget := watchBudget{workloadCount: &c.token.workload.budget.watchCount, agentCount: &c.agent.watchCount}
+	feed := newChangeFeed(c.request.Context(), c.session, c.agent.config.Timeout, budget)
 	defer feed.close()
 	if err := feed.start(); err != nil {
 		return err

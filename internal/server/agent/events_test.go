@@ -222,6 +222,30 @@ func (f *fixture) testRefusedSubscriptions(t *testing.T) {
 	})
 }
 
+func (f *fixture) testWatchesAreShared(t *testing.T) {
+	const namespaceCount, watchLimit = 256, 1 << 14
+	subscriber, id := f.logInSubscriber(t, "controller")
+	var change client.AccessChange
+	for index := range namespaceCount {
+		namespace, grant := fmt.Sprint("org1/team", index), client.Grant{Grantee: id, Permission: client.PermissionRead}
+		change.CreateNamespaces = append(change.CreateNamespaces, namespace)
+		change.SetGrants = append(change.SetGrants, client.ScopedGrant{Scope: namespace, Grant: grant})
+	}
+	require.NoError(t, f.session.ChangeAccess(endtoend.NewContext(t), change))
+	openCount := 0
+	for ; openCount <= watchLimit/namespaceCount; openCount++ {
+		if _, status := dialEvents(t, subscriber, "*?json=true"); status != http.StatusSwitchingProtocols {
+			require.Equal(t, http.StatusTooManyRequests, status)
+			break
+		}
+	}
+	// Subscriptions of earlier tests may still be closing.
+	require.Contains(t, []int{watchLimit/namespaceCount - 1, watchLimit / namespaceCount}, openCount)
+	other, otherID := f.logInSubscriber(t, "other")
+	f.createReadableNamespace(t, "org1/other-subscriber", otherID)
+	subscribeToEvents(t, other, "*")
+}
+
 func (f *fixture) testStaticCredentials(t *testing.T) {
 	agentConfig := f.config
 	agentConfig.PollInterval, agentConfig.DatabaseMounts = 10*time.Second, []string{"postgres=org1/default/static"}

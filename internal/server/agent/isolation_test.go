@@ -127,3 +127,12 @@ func (f *fixture) testChunkedBodies(t *testing.T) {
 		endtoend.RequireValue(t, f.session, nativePrefix+"chunked", []byte(value))
 	}
 }
+
+// The merge would refuse this patch with 400, so the status shows that it has not begun.
+func (f *fixture) testReaderCannotPatch(t *testing.T) {
+	reader, id := f.logInSubscriber(t, "patcher")
+	f.createReadableNamespace(t, "org1/patched", id)
+	f.Require(t, 200, "PUT", "org1/data/patched/key", smallWrite)
+	patch := `{"data":` + strings.Repeat(`{"a":`, 40) + "0" + strings.Repeat("}", 41)
+	reader.Require(t, 403, "PATCH", "org1/data/patched/key", patch)
+}

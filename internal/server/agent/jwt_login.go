@@ -120,7 +120,8 @@ func logInWithJWT(c *call) error {
 func (c *call) runInLoginQueues(jwt string, run func() error) error {
 	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
 	provider, subject := getUnverifiedClaims(jwt)
-	if logins.shares.tryAcquire(provider, c.agent.connections.limit) {
+	hasShare := logins.shares.tryAcquire(provider, c.agent.connections.limit)
+	if hasShare {
 		defer logins.shares.release(provider)
 	} else {
 		c.queueTimeout = min(excessLoginTimeout, c.agent.config.Timeout)
@@ -130,12 +131,16 @@ func (c *call) runInLoginQueues(jwt string, run func() error) error {
 		if startTime.IsZero() {
 			startTime = time.Now()
 		}
+		protectConnection(c.request.Context())
 		c.cancel() // All attempts share one timeout.
 		c.ctx, c.cancel = context.WithDeadline(c.request.Context(), startTime.Add(c.agent.config.Timeout))
 		return run()
 	}
 	backoff := retry.Backoff{MinDelay: minLoginRetryDelay, MaxDelay: maxLoginRetryDelay}
 	for {
+		if !hasShare { // Otherwise callers without a token could hold all connections.
+			unprotectConnection(c.request.Context())
+		}
 		err := c.runInKeyedQueue(logins.jwtQueues, string(digest[:]), func() error {
 			return c.runInKeyedQueue(logins.subjectQueues, provider+" "+subject, func() error {
 				return c.runInKeyedQueue(logins.providerQueues, provider, func() error { return c.runInQueue(logins.queue, runAttempt) })

@@ -3,6 +3,7 @@ package agent
 import (
 	"errors"
 	"iter"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -80,40 +81,83 @@ func (c *call) buildNameList(prefix string, options client.ListOptions, limit in
 	return append(body[:len(body)-1], "]}"...), nil
 }
 
-// iterateCompany yields the company's namespaces as prefixes, or the keys of the readable ones.
+// iterateCompany yields the namespaces in which the session has access as prefixes, or the keys that it may read.
 func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		var prefixes []string
-		for namespace, err := range c.session.ListNamespaces(c.ctx, c.mount.target) {
-			if err != nil {
-				yield("", err)
-				return
-			}
-			prefixes = append(prefixes, namespace+"/")
+		targetsByNamespace, err := listTargets(c.ctx, c.session, c.mount.target)
+		if err != nil {
+			yield("", err)
+			return
 		}
-		slices.Sort(prefixes) // The slash changes the order: "a" < "a-b", but "a-b/" < "a/".
-		for _, prefix := range prefixes {
-			namespaceOptions := options
-			if prefix > options.After {
-				namespaceOptions.After = prefix // It skips no name, and lets the first page wait for the request quota.
-			} else if !options.IsRecursive || !strings.HasPrefix(options.After, prefix) {
+		// The slash changes the order: "a" < "a-b", but "a-b/" < "a/".
+		targets := slices.Concat(slices.Collect(maps.Values(targetsByNamespace))...)
+		slices.Sort(targets)
+		listedTarget := ""
+		for _, target := range slices.Compact(targets) {
+			if isCovered(target, listedTarget) {
 				continue
 			}
 			if !options.IsRecursive {
-				if !yield(prefix, nil) {
+				prefix, err := c.findUsableNamespace(target, options.After)
+				if prefix != "" {
+					listedTarget = prefix
+				}
+				if (prefix != "" || err != nil) && (!yield(prefix, err) || err != nil) {
 					return
 				}
 				continue
 			}
-			isFirst := true
-			for name, err := range c.session.List(c.request.Context(), prefix, namespaceOptions) {
-				if isFirst && errors.Is(err, client.ErrDenied) { // The identity may only write there.
+			previousTarget, isFirst := listedTarget, true
+			listedTarget = target
+			for name, err := range c.iterateTarget(target, options) {
+				if isFirst && errors.Is(err, client.ErrDenied) { // A grant inside it may still allow reads.
+					listedTarget = previousTarget
+					break
+				}
+				if errors.Is(err, client.ErrNotFound) { // The key is absent, or the namespace was deleted meanwhile.
 					break
 				}
 				if isFirst = false; !yield(name, err) || err != nil {
 					return
 				}
 			}
+		}
+	}
+}
+
+// findUsableNamespace returns the prefix of target's namespace, or "" if that does not follow after, or if target lies
+// inside it and is not readable.
+func (c *call) findUsableNamespace(target, after string) (prefix string, err error) {
+	segments := strings.SplitAfterN(target, "/", 3)
+	if prefix = segments[0] + segments[1]; prefix <= after {
+		return "", nil
+	}
+	if prefix != target {
+		c.restartTimeout()
+		if permissions, err := c.session.GetPermissions(c.ctx, target); permissions&client.PermissionRead == 0 {
+			return "", err
+		}
+	}
+	return prefix, nil
+}
+
+// iterateTarget yields the keys of a prefix, or one key, that follow options.After.
+func (c *call) iterateTarget(target string, options client.ListOptions) iter.Seq2[string, error] {
+	isPrefix := strings.HasSuffix(target, "/")
+	if isPrefix && (target > options.After || strings.HasPrefix(options.After, target)) {
+		options.After = max(options.After, target) // It skips no name, and lets the first page wait for the request quota.
+		return c.session.List(c.request.Context(), target, options)
+	}
+	return func(yield func(string, error) bool) {
+		if target <= options.After {
+			return
+		}
+		c.restartTimeout()
+		metadata, err := c.session.GetMetadata(c.ctx, target)
+		count := len(metadata.Versions)
+		hasValue := count > 0 && !metadata.Versions[count-1].IsDeleted && !metadata.Versions[count-1].IsDestroyed
+		if err != nil || hasValue || options.IncludesDeleted {
+			yield(target, err)
 		}
 	}
 }

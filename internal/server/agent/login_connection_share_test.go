@@ -4,7 +4,6 @@ import (
 	"encoding/base64"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -25,7 +24,7 @@ func TestStalledLoginsHoldAtMostQuarterOfConnections(t *testing.T) {
 		startLogins := func(issuer string, duration time.Duration, result error) {
 			for index := range loginCount {
 				jwt := "header." + base64.RawURLEncoding.EncodeToString(fmt.Appendf(nil, `{"iss":%q,"sub":"%d"}`, issuer, index)) + ".signature"
-				c := &call{agent: a, request: httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil)}
+				c := &call{agent: a, request: a.newLoginRequest(t)}
 				pendingCount.Add(1)
 				logins.Go(func() {
 					defer pendingCount.Add(-1)

@@ -1,8 +1,10 @@
 package agent
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -14,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestLoginBacklogDelaysNoOtherWorkload(t *testing.T) {
@@ -57,23 +58,42 @@ func TestForgedClaimsCannotMakeLoginFail(t *testing.T) {
 	}
 }
 
-// Known issue: only refusing a burst of correct logins would keep connections free for other callers.
 func TestWaitingLoginsLeaveConnectionsFree(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const connectionLimit = 512
-		a := newLoginAgent(connectionLimit)
-		var logins sync.WaitGroup
-		defer logins.Wait()
-		var endedCount atomic.Int64 // A login protects its connection until it ends.
-		for index := range connectionLimit {
-			logins.Go(func() {
-				defer endedCount.Add(1)
-				_ = a.runLogin(t, buildJWT("healthy", fmt.Sprint(index), 0), 100*time.Millisecond, nil)
+	t.Parallel()
+	const connectionLimit = 128
+	a, hasEnded := newLoginAgent(connectionLimit), make(chan struct{})
+	var arrivedCount atomic.Int64
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		protectConnection(request.Context())
+		if number := arrivedCount.Add(1); number <= connectionLimit {
+			c := &call{agent: a, request: request}
+			_ = c.runInLoginQueues(buildJWT("healthy", fmt.Sprint(number), 0), func() error {
+				<-hasEnded
+				return nil
 			})
+			<-hasEnded // As in a queue that makes progress, no timeout frees the connection.
 		}
-		synctest.Wait()
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, endedCount.Load()) })
-	})
+	}))
+	a.connections = newConnectionLimiter(server.Listener, connectionLimit, slog.New(slog.DiscardHandler))
+	server.Listener = a.connections
+	server.Config.ConnContext, server.Config.ConnState = attachConnection, recordConnectionState
+	server.Start()
+	defer server.Close()
+	var logins sync.WaitGroup
+	defer logins.Wait()
+	defer close(hasEnded)
+	sendRequest := func(timeout time.Duration) error {
+		response, err := (&http.Client{Transport: &http.Transport{}, Timeout: timeout}).Post(server.URL, "", nil)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	for range connectionLimit {
+		logins.Go(func() { _ = sendRequest(0) })
+	}
+	require.Eventually(t, func() bool { return arrivedCount.Load() == connectionLimit }, time.Minute, time.Millisecond)
+	require.NoError(t, sendRequest(30*time.Second))
 }
 
 func buildJWT(issuer, subject string, number int) string {
@@ -84,9 +104,14 @@ func newLoginAgent(connectionLimit int) *Agent {
 	return &Agent{config: Config{Timeout: time.Minute}, logins: newLoginSet(nil, maxLoginWorkloadCount), connections: &connectionLimiter{limit: connectionLimit}}
 }
 
+func (a *Agent) newLoginRequest(t *testing.T) *http.Request {
+	ctx := context.WithValue(t.Context(), connectionKey{}, &limitedConnection{limiter: a.connections})
+	return httptest.NewRequestWithContext(ctx, http.MethodPut, "/", nil)
+}
+
 // runLogin holds the login queues for duration, and then returns result.
 func (a *Agent) runLogin(t *testing.T, jwt string, duration time.Duration, result error) error {
-	c := &call{agent: a, request: httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil)}
+	c := &call{agent: a, request: a.newLoginRequest(t)}
 	return c.runInLoginQueues(jwt, func() error {
 		time.Sleep(duration)
 		return result

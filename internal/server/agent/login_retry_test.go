@@ -2,8 +2,6 @@ package agent
 
 import (
 	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -19,7 +17,7 @@ func TestRepeatedLoginsDoNotStallQueue(t *testing.T) {
 		const connectionLimit, loadDuration = 512, 4 * excessLoginTimeout
 		a, startTime := newLoginAgent(connectionLimit), time.Now()
 		runLogin := func(index int, availableTime time.Time) error {
-			c := &call{agent: a, request: httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", nil)}
+			c := &call{agent: a, request: a.newLoginRequest(t)}
 			defer func() { c.cancel() }()
 			return c.runInLoginQueues(buildJWT("provider", fmt.Sprint(index), 0), func() error {
 				if time.Now().Before(availableTime) {

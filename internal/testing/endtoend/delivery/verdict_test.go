@@ -60,6 +60,7 @@ func (f *loginFixture) testSyncOfOneKeyKeepsOtherFiles(t *testing.T) {
 		f.putValue(t, prefix+name, "value")
 		f.requireStatus(t, 0, "sync", prefix, directory, "--once", "--key", name, configFlag)
 	}
+	f.requireStatus(t, 2, "sync", prefix, directory, "--once", "--key", "user", "--key", "token", configFlag)
 	f.requireStatus(t, 0, "kv", "delete", prefix+"password")
 	f.requireStatus(t, 0, "sync", prefix, directory, "--once", "--key", "password", configFlag)
 	require.NoFileExists(t, filepath.Join(directory, "password"))
@@ -122,6 +123,7 @@ func (f *loginFixture) testValueFromBeforeGrantAffectsOnlyItsKey(t *testing.T) {
 	defer f.StartIssuers(0)
 	follower.waitForOutput(t, "The files of unreadable keys stay unchanged", 1)
 	f.requireStatus(t, 0, "exec", prefix, configFlag, "--variable", "PASSWORD", "--", "true")
+	f.requireStatus(t, 0, "kv", "export", prefix, configFlag, "--variable", "PASSWORD")
 	f.requireStatus(t, 1, "exec", prefix, configFlag, "--variable", "PASSWORD,earlier", "--", "true")
 	f.putValue(t, prefix+"PASSWORD", "three")
 	server.waitForOutput(t, "started three.", 1)
