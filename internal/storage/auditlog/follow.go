@@ -98,7 +98,7 @@ func newStreamReader(files *Segments, stream *segmentStream, request *wire.Audit
 		for firstIndex+1 < len(segments) && endsBefore(segments[firstIndex+1].FirstKey, sinceNs) {
 			firstIndex++
 		}
-		hasGap = stream.lastDeleted.Serial != 0 && segments[0].FirstKey >= sinceNs
+		hasGap = (stream.lastDeleted.Serial != 0 || stream.mayHaveEarlierLoss) && segments[0].FirstKey >= sinceNs
 	default: // The budget has deleted the follower's segment, or the disk has lost it.
 		firstIndex = slices.IndexFunc(segments, func(segment Segment) bool {
 			return segment.Serial >= position.Segment || segment.FirstKey > position.SegmentTimeNs

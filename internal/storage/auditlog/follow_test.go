@@ -79,6 +79,26 @@ func TestOnlyLateFollowerGetsGapAndAlarm(t *testing.T) {
 	require.Len(t, recorder.ListAlarms(), 1)
 }
 
+func TestFirstFollowerGetsGapForDeletionBeforeRestart(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	runRecorder := func(check func(*Recorder)) {
+		recorder := newTestRecorder(fileSystem)
+		defer recorder.Start()()
+		listReads(t, recorder)
+		check(recorder)
+	}
+	var firstPath string
+	for range 2 {
+		runRecorder(func(recorder *Recorder) {
+			require.NotContains(t, testCursor{}.fetchReads(t, recorder), "gap  0")
+			files := recorder.readLog.segments.Load()
+			firstPath = files.buildPath("org1", files.ListSegments("org1")[0])
+		})
+	}
+	require.NoError(t, fileSystem.Remove(firstPath)) // As the budget does.
+	runRecorder(func(recorder *Recorder) { require.Equal(t, "gap  0", testCursor{}.fetchReads(t, recorder)[0]) })
+}
+
 func TestPositionSelectsNoStreamOfAnotherCompany(t *testing.T) {
 	recorder := newTestRecorder(vfs.NewMem())
 	defer recorder.Start()()

@@ -49,6 +49,8 @@ type segmentStream struct {
 	lastKey uint64
 	// lastDeleted is the last segment that this process has deleted.
 	lastDeleted Segment
+	// mayHaveEarlierLoss reports that an earlier process deleted a segment, of any stream, before this stream's first.
+	mayHaveEarlierLoss bool
 }
 
 // Segments is a directory of segment files within a byte budget. One goroutine calls Append, Sync
@@ -96,6 +98,9 @@ func OpenSegments(fileSystem vfs.FS, path string, maxBytes int64) (*Segments, er
 		}
 		segment.byteCount = info.Size()
 		s.addSegment(company, segment)
+	}
+	for _, stream := range s.streams {
+		stream.mayHaveEarlierLoss = s.hasDeletedBefore(stream.segments[0].Serial)
 	}
 	return s, nil
 }
