@@ -75,7 +75,7 @@ type Directory struct {
 	values map[string][]byte
 	// unreadableNames have a value that the last complete update could not decrypt.
 	unreadableNames map[string]bool
-	inspectionTime time.Time
+	inspectionTime  time.Time
 	// comparedFiles holds the status that each file had before its content was last compared.
 	comparedFiles map[string]fileStatus
 	// syncFile syncs an open directory. Tests replace it.

@@ -125,12 +125,6 @@ func (s Store) readSelectedKeys(ctx context.Context, fromSequence uint64) (clien
 	return snapshot, err
 }
 
-// ReadAll returns every key that has a value at one point of the log, in byte order.
-func (s Store) ReadAll(ctx context.Context) ([]secretfile.Entry, error) {
-	_, entries, err := s.ReadSnapshot(ctx, 0)
-	return entries, err
-}
-
 // checkAccess fails if the namespace is missing or unreadable, which a read of keys reports as absent keys.
 func (i *Importer) checkAccess(ctx context.Context) error {
 	_, err := sendRequest(ctx, i, func(ctx context.Context) (client.Page, error) {

@@ -16,7 +16,7 @@ const (
 	minMemberBytes = 4
 )
 
-var errPatchedValueTooLarge = newBadRequestError("the patched value exceeds the limit of %d bytes", client.MaxValueBytes)
+var errPatchedValueTooLarge = newBadRequestError("the patched value exceeds %d bytes", client.MaxValueBytes)
 
 // applyMergePatch implements RFC 7396 for a valid patch. Members that patch does not name keep their bytes.
 func applyMergePatch(target, patch jsontext.Value) (jsontext.Value, error) {

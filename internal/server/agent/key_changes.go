@@ -39,24 +39,38 @@ func (c *call) readKeyChanges(ctx context.Context, changes []client.Change) ([]k
 		reads.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, c.agent.config.Timeout)
 			defer cancel()
-			metadata, err := c.session.GetMetadata(ctx, key)
-			if err == nil || errors.Is(err, client.ErrNotFound) {
-				err = setCurrentVersions(changes, metadata, func(from client.Cursor) iter.Seq2[client.Change, error] {
-					return c.session.ListChanges(ctx, key, from)
-				})
+			for {
+				err := c.describeChanges(ctx, key, changes)
+				if !errors.Is(err, client.ErrDenied) {
+					return err
+				}
+				// The denial may concern a certificate, or a grant that has been given again since.
+				if permissions, err := c.session.GetPermissions(ctx, key); permissions&client.PermissionRead == 0 {
+					return err
+				}
 			}
-			if err != nil {
-				return ignoreDenial(err)
-			}
-			metadata.Versions, metadata.CustomMetadata = nil, nil // They can be large.
-			for _, change := range changes {
-				change.metadata = &metadata
-			}
-			return nil
 		})
 	}
 	err := reads.Wait()
 	return slices.DeleteFunc(keyChanges, func(change keyChange) bool { return change.metadata == nil }), err
+}
+
+// describeChanges completes the changes of key, or leaves their metadata nil after an error.
+func (c *call) describeChanges(ctx context.Context, key string, changes []*keyChange) error {
+	metadata, err := c.session.GetMetadata(ctx, key)
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	if err := setCurrentVersions(changes, metadata, func(from client.Cursor) iter.Seq2[client.Change, error] {
+		return c.session.ListChanges(ctx, key, from)
+	}); err != nil {
+		return err
+	}
+	metadata.Versions, metadata.CustomMetadata = nil, nil // They can be large.
+	for _, change := range changes {
+		change.metadata = &metadata
+	}
+	return nil
 }
 
 // setCurrentVersions takes the changes of one key in log order, and metadata that was read after them. If that may

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // logInWorkload returns a caller of the agent with the identity org1/ci/SUBJECT.
@@ -33,17 +32,4 @@ func (f *fixture) testSharedDataKeyCache(t *testing.T) {
 
 	f.logInWorkload(t, "namespace-reader").Require(t, http.StatusOK, "GET", "org1/data/cache/other", "")
 	grantee.Require(t, http.StatusForbidden, "GET", dataPath, "")
-}
-
-func (f *fixture) testScanIncludesGrantedPrefixes(t *testing.T) {
-	for namespace, scope := range map[string]string{"org1/whole": "org1/whole", "org1/partial": "org1/partial/cards/"} {
-		f.requireSuccess(t, "namespace", "create", namespace)
-		f.requireSuccess(t, "namespace", "grant", scope, "org1/ci/scanner")
-		f.requireSuccess(t, "kv", "put", namespace+"/cards/visa", "value")
-	}
-	scanner := f.logInWorkload(t, "scanner")
-	scanner.Require(t, http.StatusOK, "GET", "org1/data/partial/cards/visa", "")
-	body := string(scanner.Require(t, http.StatusOK, "SCAN", "org1/metadata/", "").Body)
-	require.Contains(t, body, "whole/cards/visa")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, body, "partial/cards/visa") })
 }

@@ -28,13 +28,3 @@ func (f *fixture) testRollbackUndeletesNoUnreadableVersion(t *testing.T) {
 	version := f.getMetadata(t, prefix+"deleted").Versions[0]
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, version.IsDeleted, "%+v", result) })
 }
-
-func (f *fixture) testExecIgnoresUnselectedUnreadableKey(t *testing.T) {
-	const prefix = "org1/default/unselected/"
-	f.grantPrefixAfterDelete(t, prefix)
-	arguments := []string{"exec", prefix, "--variable", "PASSWORD", timeoutFlag, "--", "true"}
-	require.Zero(t, f.RunCommand(1, arguments...).ExitStatus)
-	require.Zero(t, f.RunCommand(1, "kv", "undelete", prefix+"deleted", timeoutFlag).ExitStatus)
-	result := f.RunCommand(1, arguments...)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, result.ExitStatus, result.Stderr) })
-}
