@@ -57,6 +57,10 @@ func (c *Company) hasRecovered(current *history, movedName string) bool {
 	if current == nil {
 		return false
 	}
+	if datadir.IsRecoveredAt(vfs.Default, c.replica.DataDirectory, movedName, c.genesis.ClusterID, current.Sequence) {
+		return true
+	}
+	// A replica of an earlier release has left no marker.
 	keys := current.Epoch.GetMemberKeys(current.Epoch.FindMember(c.replica.Company))
 	if len(keys.GetActiveKey()) == 0 && keys.GetGeneration() > 0 {
 		// A suspension has raised the generation and erased the keys, so the installation is the generation before.

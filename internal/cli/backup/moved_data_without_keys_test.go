@@ -5,20 +5,24 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/cli/provisioning"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/storage/datadir"
 )
 
-// A suspended replica has erased its keys. The genesis keys stand for those that it installs after the move.
+// A suspended replica has erased its keys. The second block stands for the installation of those after the move.
 func TestRecoveryIsRecognizedBesideMovedDataWithoutKeys(t *testing.T) {
 	c := newTestCluster(t)
 	restore, first, second := c.planSourceBeforeRevocation()
-	movedKeyPath := filepath.Join(c.moveDataAside(false), "keys")
+	movedPath := c.moveDataAside(false)
+	require.NoError(t, os.RemoveAll(filepath.Join(movedPath, "keys")))
+	path, movedName := filepath.Split(movedPath)
+	require.NoError(t, datadir.MarkRecovered(vfs.Default, path, []string{movedName}, c.genesis.ClusterID, second.Sequence))
+
+	c.writeWAL(0, c.buildDecisionRecords(0, first))
+	require.ErrorContains(t, restore.approvePlan(0, ApprovalOptions{}), movedPath, "an earlier copy is no recovery")
+	require.NoError(t, os.RemoveAll(filepath.Join(path, "current", "wal")))
 	c.writeWAL(0, c.buildDecisionRecords(0, first, second))
-	require.NoError(t, os.CopyFS(c.getPath(0, provisioning.ReplicaDataDirectory, "current", "keys"), os.DirFS(movedKeyPath)))
-	require.NoError(t, os.RemoveAll(movedKeyPath))
-	err := restore.approvePlan(0, ApprovalOptions{})
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, restore.approvePlan(0, ApprovalOptions{}))
 }

@@ -32,6 +32,9 @@ type disk struct {
 	// closeStore may be called early, to end the jobs that wait for disk space.
 	closeStore func() error
 	preloader  sync.WaitGroup
+	// movedNames and loadedKeys hold the moved data and the public keys that the directory had when it was opened.
+	movedNames []string
+	loadedKeys map[string]bool
 }
 
 func (d *disk) close() error {
@@ -146,6 +149,13 @@ func (r *replica) openNodeOnce(settings *config.Replica, dependencies Dependenci
 		r.monitor.logWarning("cannot delete the spilled log of the previous process", "error", err)
 	}
 	if nodeConfig.Keys, err = loadSigningKeys(directory); err != nil {
+		return nil, err
+	}
+	d.loadedKeys = map[string]bool{}
+	for _, key := range nodeConfig.Keys {
+		d.loadedKeys[string(key.Signer.GetPublicKey())] = true
+	}
+	if d.movedNames, err = datadir.ListMovedNames(dependencies.FileSystem, settings.DataDirectory); err != nil {
 		return nil, err
 	}
 	if d.wal, nodeConfig.Records, err = directory.OpenWAL(); err != nil {

@@ -251,6 +251,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 	workers.Go(func() { disk.store.RunErasure(ctx) })
 	workers.Go(func() { disk.store.RunFileScrub(ctx) })
 	workers.Go(func() { r.scrubDirectory(ctx, disk) })
+	workers.Go(func() { r.markMovedData(ctx, disk, settings.DataDirectory) })
 	workers.Go(func() { r.reportPositions(ctx) })
 	if isAwaitingIssuers {
 		workers.Go(func() { r.waitForAllIssuers(ctx) })

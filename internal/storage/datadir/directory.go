@@ -211,7 +211,7 @@ func (d *Directory) GetAuditSpoolPath() string { return d.joinPath(auditSpoolDir
 func (d *Directory) Close() error { return d.lock.Close() }
 
 // MoveAside atomically moves all data of the closed data directory at path to a new subdirectory,
-// whose path it returns. It deletes nothing. The next OpenDirectory finds an empty disk.
+// whose path it returns. It deletes no data. The next OpenDirectory finds an empty disk.
 func MoveAside(fileSystem vfs.FS, path string) (string, error) {
 	lock, err := lockDirectory(fileSystem, path)
 	if err != nil {
@@ -222,10 +222,16 @@ func MoveAside(fileSystem vfs.FS, path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	current := fileSystem.PathJoin(path, currentDirectoryName)
+	if _, err := fileSystem.Stat(fileSystem.PathJoin(current, recoveryFileName)); !errors.Is(err, fs.ErrNotExist) {
+		if err := removeMarker(fileSystem, current, recoveryFileName); err != nil {
+			return "", err
+		}
+	}
 	for number := 1; ; number++ {
 		if name := fmt.Sprint(movedPrefix, number); !slices.Contains(names, name) {
 			movedPath := fileSystem.PathJoin(path, name)
-			return movedPath, diskfile.RenameDurably(fileSystem, fileSystem.PathJoin(path, currentDirectoryName), movedPath)
+			return movedPath, diskfile.RenameDurably(fileSystem, current, movedPath)
 		}
 	}
 }

@@ -29,7 +29,7 @@ func FindReadableAgain(fileSystem vfs.FS, path string) string {
 // UnmarkUnreadable keeps FindReadableAgain from returning the data that a finished recovery has replaced.
 func UnmarkUnreadable(fileSystem vfs.FS, path string) (err error) {
 	for _, movedPath := range listUnreadablePaths(fileSystem, path) {
-		err = errors.Join(err, removeMarker(fileSystem, movedPath))
+		err = errors.Join(err, removeMarker(fileSystem, movedPath, corruptionFileName))
 	}
 	return err
 }
@@ -45,8 +45,9 @@ func listUnreadablePaths(fileSystem vfs.FS, path string) (movedPaths []string) {
 	return movedPaths
 }
 
-func removeMarker(fileSystem vfs.FS, directory string) error {
-	return errors.Join(fileSystem.Remove(fileSystem.PathJoin(directory, corruptionFileName)), diskfile.SyncDirectory(fileSystem, directory))
+func removeMarker(fileSystem vfs.FS, directory, name string) error {
+	err := fileSystem.Remove(fileSystem.PathJoin(directory, name))
+	return errors.Join(err, diskfile.SyncDirectory(fileSystem, directory))
 }
 
 func readAllFiles(fileSystem vfs.FS, path string) error {
@@ -74,5 +75,5 @@ func PutBack(fileSystem vfs.FS, path, movedPath string) error {
 	if err := diskfile.RenameDurably(fileSystem, movedPath, current); err != nil {
 		return err
 	}
-	return removeMarker(fileSystem, current)
+	return removeMarker(fileSystem, current, corruptionFileName)
 }
