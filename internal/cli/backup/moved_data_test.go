@@ -15,13 +15,28 @@ import (
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
 )
 
+const firstSegmentName, firstMirrorName = "00000000000000000001.wal", "00000000000000000001.mirror.wal.tmp"
+
+func (c *testCluster) damageWAL(walPath string, names ...string) {
+	for _, name := range names {
+		require.NoError(c, os.WriteFile(filepath.Join(walPath, name), []byte("damaged"), 0o600))
+	}
+}
+
+func TestExportReadsDamagedSegmentFromItsMirror(t *testing.T) {
+	c := newTestCluster(t)
+	_, _, second := c.planSourceBeforeRevocation()
+	c.damageWAL(c.getPath(0, provisioning.ReplicaDataDirectory, "current", "wal"), firstSegmentName)
+	require.Equal(t, second.Sequence, c.planRestore(1, c.exportDisk(0, mvcc.Latest)).plan.Sequence)
+}
+
 // moveDataAside leaves org1 with an empty disk, as its replica does after it has found damage.
 func (c *testCluster) moveDataAside(isReadable bool) (movedPath string) {
 	replica := c.loadCompany(0).replica
 	movedPath, err := datadir.MoveAside(vfs.Default, replica.DataDirectory)
 	require.NoError(c, err)
 	if !isReadable {
-		require.NoError(c, os.WriteFile(filepath.Join(movedPath, "wal", "00000000000000000001.wal"), []byte("damaged"), 0o600))
+		c.damageWAL(filepath.Join(movedPath, "wal"), firstSegmentName, firstMirrorName)
 	}
 	directory, err := datadir.OpenDirectory(vfs.Default, replica.DataDirectory, datadir.Owner{ClusterID: c.genesis.ClusterID, Member: replica.Company})
 	require.NoError(c, err)

@@ -97,7 +97,7 @@ func TestApplySkipsDamagedDiskOnlyIfItsOperatorHasChosenTo(t *testing.T) {
 	restore := c.planEarlierSource(nil, nil).approveByMembers(1, 2, 3, 4)
 	for _, member := range []int{0, 1} {
 		walPath := filepath.Join(c.getPath(member, provisioning.ReplicaDataDirectory), "current", "wal")
-		require.NoError(t, os.WriteFile(filepath.Join(walPath, "00000000000000000001.wal"), []byte("damaged"), 0o600))
+		c.damageWAL(walPath, firstSegmentName, firstMirrorName)
 	}
 	options := ApplyOptions{SourcePath: restore.source.GetPath()}
 	require.NoError(t, restore.applyRestore(1, options))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 	"github.com/rivenmoor/heptad/internal/storage/kvstore"
+	"github.com/rivenmoor/heptad/internal/storage/wal"
 )
 
 // ErrEmptyDirectory reports a data directory that is missing or was never used.
@@ -39,6 +40,8 @@ func CloneDirectory(fileSystem vfs.FS, path, movedName, outputPath string) error
 			cloneFile := vfs.Copy
 			if kvstore.IsDataFile(name) {
 				cloneFile = vfs.LinkOrCopy
+			} else if wal.IsMirror(name) {
+				cloneFile = copyMirror
 			} else if strings.HasSuffix(name, diskfile.TemporarySuffix) {
 				continue
 			}
@@ -52,6 +55,12 @@ func CloneDirectory(fileSystem vfs.FS, path, movedName, outputPath string) error
 		return err
 	}
 	return diskfile.OverwriteFile(fileSystem, fileSystem.PathJoin(output, ownerFileName), encodeOwner(owner, version))
+}
+
+// copyMirror ignores errors, because a mirror may be incomplete, and its segment is usually intact.
+func copyMirror(fileSystem vfs.FS, path, outputPath string) error {
+	_ = vfs.Copy(fileSystem, path, outputPath)
+	return nil
 }
 
 // ListMovedNames returns the subdirectories that MoveAside has created in the data directory at path.
