@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -44,6 +45,7 @@ func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 		return nil, errors.Join(err, client.Close())
 	}
 	session.ownsClient = true
+	session.unjournaledPath = config.BuildUnjournaledPath(filepath.Dir(configPath), trust.clusterID)
 	return session, nil
 }
 

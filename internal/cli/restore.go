@@ -117,7 +117,7 @@ func addStatementFlags(command *cobra.Command, options *backup.StatementOptions)
 	flags.StringArrayVar(&options.AuthorityPaths, "ca", nil,
 		"the certificate `FILE` of an external or earlier CA that stays valid besides the issuer's; repeatable")
 	flags.StringArrayVar(&options.JournalDirectories, "journal", nil,
-		"an added issuer's data `DIR` to take withdrawals of trust from; repeatable")
+		"an added issuer's data `DIR`, or another client's directory, to take withdrawals of trust from; repeatable")
 	revoked := flags.StringArray("revoke", nil, "a revoked `IDENTITY`: a SPIFFE ID or COMPANY:FINGERPRINT; repeatable")
 	return func(members *membership.MemberList) error {
 		for _, text := range *revoked {

@@ -206,13 +206,7 @@ func (c *Company) loadPendingWithdrawals() ([]*wire.TrustChange, error) {
 func (c *Company) savePendingWithdrawals(approved *membership.Restore, source *File, diskChanges []*wire.TrustChange) error {
 	earlier, earlierErr := c.loadPendingWithdrawals()
 	journaled, _, err := c.readJournals(approved.Plan, source, nil)
-	var confirmedErr error
-	if c.hasMissedRestore(approved.Plan) {
-		var confirmed []*wire.TrustChange
-		confirmed, confirmedErr = c.loadConfirmedWithdrawals(c.genesis.ClusterID, 0)
-		journaled = append(journaled, confirmed...)
-	}
-	if err := errors.Join(earlierErr, err, confirmedErr); err != nil {
+	if err := errors.Join(earlierErr, err); err != nil {
 		return err
 	}
 	changes := slices.Concat(earlier, diskChanges, removeRestoredChanges(journaled, approved))

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,9 +68,10 @@ func TestConfirmationSendsEachJournaledWithdrawalOnce(t *testing.T) {
 	}
 
 	// A further restore keeps what was sent, but not what was left out.
-	confirmed, err := confirmer.loadConfirmedWithdrawals(confirmer.genesis.ClusterID, 0)
+	nextPlan := *planned.plan
+	nextPlan.PreviousID, nextPlan.RestorePlan = confirmer.genesis.ClusterID, &wire.RestorePlan{}
+	confirmed, _, err := confirmer.readJournals(&nextPlan, nil, nil)
 	require.NoError(t, err)
-	confirmed = slices.DeleteFunc(confirmed, func(change *wire.TrustChange) bool { return change.Principal == "" })
 	require.Len(t, confirmed, 1)
 	require.Equal(t, forgotten, confirmed[0].Principal)
 }

@@ -9,15 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
-	"github.com/rivenmoor/heptad/internal/server/issuer"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -29,7 +26,7 @@ const maxAuthorityFileBytes = 1 << 20
 type StatementOptions struct {
 	// AuthorityPaths are the CAs from before the restore that stay valid, besides the issuer's.
 	AuthorityPaths []string
-	// JournalDirectories are copies of the data directories of added issuers.
+	// JournalDirectories are copies of the data directories of added issuers, and of the directories of other clients.
 	JournalDirectories []string
 	// Changes are those that the operator names without any file.
 	Changes []*wire.TrustChange
@@ -95,51 +92,6 @@ func (d *diskState) useDecidedState(use func(mvcc.Reader) error) error {
 
 func (c *Company) loadIssuerSettings() (*config.Issuer, error) {
 	return config.LoadIssuer(filepath.Join(c.directory, provisioning.IssuerConfigFile))
-}
-
-// readJournals returns the journaled withdrawals that may be later than the decided block of source, which may be nil.
-// isComplete reports whether one journal covers the whole time since that block.
-func (c *Company) readJournals(
-	plan *membership.RestorePlan, source *File, addedDirectories []string,
-) (changes []*wire.TrustChange, isComplete bool, err error) {
-	settings, err := c.loadIssuerSettings()
-	if err != nil {
-		return nil, false, err
-	}
-	sequence, sourceTime := plan.Sequence, time.Unix(0, 0)
-	if source != nil {
-		sequence, sourceTime = source.Sequence, source.Time
-	}
-	if changes, err = c.loadConfirmedWithdrawals(plan.PreviousID, sequence); err != nil {
-		return nil, false, err
-	}
-	// A write whose outcome is unknown can be saved until its deadline.
-	earliestNs := sourceTime.Add(-operation.MaxDeadlineDistance).UnixNano() - 2*plan.Parameters.GetMaxClockSkewNs()
-	for index, directory := range append([]string{settings.DataDirectory}, addedDirectories...) {
-		entryCount := 0
-		for _, clusterID := range plan.ListEarlierClusterIDs() {
-			entries, coversSource, err := issuer.NewJournal(directory, clusterID).ReadEntries(sourceTime)
-			if err != nil {
-				return nil, false, err
-			}
-			// The issuer has missed the restore of any earlier cluster, whose source is unknown.
-			isMissed := clusterID != plan.PreviousID
-			isComplete, entryCount = isComplete || (coversSource && !isMissed), entryCount+len(entries)
-			for _, entry := range entries {
-				if isMissed || entry.Sequence > sequence || (entry.Sequence == 0 && entry.TimeNs >= earliestNs) {
-					changes = append(changes, setBasis(entry.Changes, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)...)
-				}
-			}
-		}
-		if index > 0 && entryCount == 0 {
-			return nil, false, fmt.Errorf("%w: %s holds no journal of cluster %s",
-				membership.ErrInvalidRestore, directory, plan.PreviousID)
-		}
-	}
-	return slices.DeleteFunc(changes, func(change *wire.TrustChange) bool {
-		isOwn := change.Company == c.replica.Company && (restore.IsRevocation(change) || restore.IsAccessWithdrawal(change))
-		return !plan.Members.IsValidChange(change) || (!isOwn && !restore.IsSuspension(change))
-	}), isComplete, nil
 }
 
 // listAuthorities names the CAs at paths, and that of the company's issuer.

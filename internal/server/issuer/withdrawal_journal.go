@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ const (
 	// maxJournalFileBytes is the size at which the journal's file replaces the previous one.
 	maxJournalFileBytes   = 8 << 20
 	previousJournalSuffix = ".previous"
+	// gapSuffix and a Unix time in nanoseconds name an empty file, which even a full disk can usually store.
+	gapSuffix = ".gap-"
 	// journalAdmissionTimeout is short because the journal matters most when the cluster has just stopped.
 	journalAdmissionTimeout = 300 * time.Millisecond
 	// administratorCheckTimeout outlasts a view change, and bounds how long such a check delays the issuer's exit.
@@ -46,12 +49,48 @@ func NewJournal(directory string, clusterID wire.Digest) *Journal {
 	return &Journal{path: filepath.Join(directory, fmt.Sprintf("withdrawals-%.16s", clusterID.String()))}
 }
 
-// RecordStart notes that the journal is complete from now on, unless it has started earlier.
+// RecordStart notes that the journal is complete from now on. One that has started earlier has missed the withdrawals
+// while its issuer was stopped.
 func (j *Journal) RecordStart(now time.Time) error {
 	if status, err := os.Stat(j.path); err == nil && status.Size() > 0 {
-		return nil
+		return j.recordGap(now)
 	}
 	return j.AppendEntry(&wire.JournalEntry{TimeNs: now.UnixNano()})
+}
+
+// recordGap notes that the journal may lack a withdrawal that was saved up to now. It keeps only the latest such time.
+func (j *Journal) recordGap(now time.Time) error {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	previousNs, err := j.findLastGap()
+	if err != nil || previousNs >= now.UnixNano() {
+		return err
+	}
+	path := fmt.Sprint(j.path, gapSuffix, now.UnixNano())
+	if previousNs == 0 {
+		err = os.WriteFile(path, nil, config.PrivateFileMode)
+	} else {
+		err = os.Rename(fmt.Sprint(j.path, gapSuffix, previousNs), path)
+	}
+	return errors.Join(err, config.SyncDirectory(filepath.Dir(j.path)))
+}
+
+// findLastGap returns the time of the last recordGap, or 0.
+func (j *Journal) findLastGap() (timeNs int64, err error) {
+	files, err := os.ReadDir(filepath.Dir(j.path))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	for _, file := range files {
+		if digits, isGap := strings.CutPrefix(file.Name(), filepath.Base(j.path)+gapSuffix); isGap {
+			gapNs, err := strconv.ParseInt(digits, 10, 64)
+			if err != nil {
+				return 0, fmt.Errorf("name of the journal's file %s: %w", file.Name(), err)
+			}
+			timeNs = max(timeNs, gapNs)
+		}
+	}
+	return timeNs, nil
 }
 
 // AppendEntry returns once entry is durable.
@@ -103,7 +142,8 @@ func (j *Journal) ReadEntries(since time.Time) (entries []*wire.JournalEntry, is
 			}
 		}
 	}
-	return entries, isComplete, nil
+	gapNs, err := j.findLastGap()
+	return entries, isComplete && gapNs <= since.UnixNano(), err
 }
 
 // startJournal only logs a failure, because an issuer must start on a full disk. A restore then finds no start.
@@ -114,32 +154,48 @@ func (s *service) startJournal() {
 	}
 }
 
-// journalWithdrawals refuses an operator only if the cluster answers that it is revoked, and accepts that operator's
-// revocation of itself. A restore turns an entry into a hold, so a false one does no lasting harm.
+// journalWithdrawals records a gap unless it stores all of entry. A caller that the cluster denies now may have lost its
+// access just after its write.
 func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry) ([]*wire.IssuerResult, error) {
 	if err := c.authenticateCaller(pki.RoleOperator, pki.RoleWorkload); err != nil {
 		return nil, err
 	}
-	if err := checkBatchSize(len(entry.GetChanges())); err != nil {
+	changeCount := len(entry.GetChanges())
+	if err := checkBatchSize(changeCount); err != nil {
 		return nil, err
 	}
+	err := c.appendAuthorizedChanges(ctx, entry)
+	if err != nil || len(entry.Changes) < changeCount {
+		if gapErr := c.journal.recordGap(time.Now()); gapErr != nil {
+			c.logger.Error("cannot record a gap in the journal of withdrawals", "error", gapErr)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return []*wire.IssuerResult{{}}, nil
+}
+
+// appendAuthorizedChanges refuses an operator only if the cluster answers that it is revoked, and then reduces entry to
+// that operator's revocation of itself. A restore turns an entry into a hold, so a false one does no lasting harm.
+func (c *call) appendAuthorizedChanges(ctx context.Context, entry *wire.JournalEntry) error {
 	ctx, cancel := context.WithTimeout(ctx, journalAdmissionTimeout)
 	defer cancel()
 	if c.caller.Role != pki.RoleOperator {
 		if err := c.checkAdministrator(ctx, entry.Changes); err != nil {
-			return nil, err
+			return err
 		}
 	} else if err := c.checkAdmission(ctx, c.buildSubject()); errors.Is(err, issuerapi.ErrDenied) {
 		entry.Changes = slices.DeleteFunc(entry.Changes, func(change *wire.TrustChange) bool { return !c.revokesCaller(change) })
 		if len(entry.Changes) == 0 {
-			return nil, err
+			return err
 		}
 	}
 	entry.TimeNs = c.now.UnixNano()
 	if err := c.journal.AppendEntry(entry); err != nil {
-		return nil, fmt.Errorf("%w: journal of withdrawals: %w", issuerapi.ErrUnavailable, err)
+		return fmt.Errorf("%w: journal of withdrawals: %w", issuerapi.ErrUnavailable, err)
 	}
-	return []*wire.IssuerResult{{}}, nil
+	return nil
 }
 
 // checkAdministrator fails unless the cluster confirms that the caller administers the namespace of each change. Any

@@ -44,3 +44,35 @@ func TestSlowClusterLosesNoWithdrawalOfAdministrator(t *testing.T) {
 	require.Len(t, entries, 2) // The first marks the start of the journal.
 	require.Len(t, entries[1].Changes, len(changes))
 }
+
+func TestJournalIsIncompleteAfterItMayHaveMissedWithdrawal(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.stopService()
+	f.settings.DataDirectory = t.TempDir()
+	f.readCluster = func(context.Context, *wire.Query) (*wire.QueryResult, error) {
+		return &wire.QueryResult{Code: wire.Code_CODE_OK}, nil
+	}
+	f.startService(maxConnectionCount)
+	isCompleteSince := func(since time.Time) bool {
+		_, isComplete, err := NewJournal(f.settings.DataDirectory, f.cluster.Genesis.ClusterID).ReadEntries(since)
+		require.NoError(t, err)
+		return isComplete
+	}
+	for name, missWithdrawal := range map[string]func(){
+		"restart": func() {
+			f.stopService()
+			f.startService(maxConnectionCount)
+		},
+		"refusal": func() {
+			changes := []*wire.TrustChange{{Kind: wire.TrustKind_TRUST_KIND_BLOCK, Namespace: "org1/default"}}
+			err := f.caller.JournalWithdrawals(t.Context(), f.issueCredential(pki.RoleWorkload, "lead"), 1, changes)
+			require.ErrorIs(t, err, issuerapi.ErrDenied)
+		},
+	} {
+		sourceTime := time.Now()
+		require.True(t, isCompleteSince(sourceTime), name)
+		missWithdrawal()
+		require.False(t, isCompleteSince(sourceTime), name)
+	}
+}
