@@ -150,8 +150,15 @@ later blocks that the replica has locked, which may be saved writes. The data di
 		Args:    requireOutputArgument,
 	}
 	sequence := command.Flags().Uint64("sequence", 0, "stop at this decided sequence `NUMBER`, and leave out the locked blocks")
+	hasLaterBlocks := command.Flags().Bool("with-later-blocks", false,
+		"keep all blocks after --sequence under their certificate, for a source that a lagging survivor can confirm")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
-		info, err := company.Export(command.Context(), call.arguments[0], cmp.Or(*sequence, mvcc.Latest), newByteProgress("exporting"))
+		export := company.Export
+		if *hasLaterBlocks {
+			export = company.ExportWithLaterBlocks
+		}
+		lastSequence := cmp.Or(*sequence, mvcc.Latest)
+		info, err := export(command.Context(), call.arguments[0], lastSequence, newByteProgress("exporting"))
 		if err != nil {
 			return err
 		}

@@ -128,12 +128,21 @@ func (c *Company) Export(ctx context.Context, path string, sequence uint64, prog
 
 func (c *Company) exportData(ctx context.Context, movedName, path string, sequence uint64, progress Progress) (info Info, err error) {
 	err = c.useDiskState(movedName, sequence, func(disk *diskState) error {
-		// The trust file may already be that of the restored cluster.
-		trust := config.NewTrust(c.genesis, disk.history.Members)
-		return useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) (err error) {
-			info, err = writeFile(ctx, path, &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: disk.Tail}, trust, snapshot.ReadChunk, progress)
-			return err
-		})
+		info, err = c.writeExport(ctx, disk, disk.Tail, path, progress)
+		return err
+	})
+	return info, err
+}
+
+func (c *Company) writeExport(
+	ctx context.Context, disk *diskState, tail *wire.LogTail, path string, progress Progress,
+) (info Info, err error) {
+	// The trust file may already be that of the restored cluster.
+	trust := config.NewTrust(c.genesis, disk.history.Members)
+	err = useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) (err error) {
+		header := &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: tail}
+		info, err = writeFile(ctx, path, header, trust, snapshot.ReadChunk, progress)
+		return err
 	})
 	return info, err
 }
@@ -143,6 +152,7 @@ type diskState struct {
 	*node.DiskHistory
 	history history
 	store   mvcc.Store
+	records []*wire.Record
 }
 
 // useOwnDisk adopts the member list on the company's disk. It passes nil if that is skipped or empty.
@@ -196,7 +206,7 @@ func (c *Company) replayClone(clonePath string, sequence uint64, use func(*diskS
 		if err := wal.Close(); err != nil {
 			return err
 		}
-		disk := &diskState{store: store}
+		disk := &diskState{store: store, records: records}
 		if disk.DiskHistory, err = node.ReplayDisk(c.genesis, store, records, sequence); err != nil {
 			return err
 		}

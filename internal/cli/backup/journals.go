@@ -35,13 +35,11 @@ func (c *Company) readJournals(
 			// The company has missed the restore of any earlier cluster, whose source is unknown.
 			isMissed := clusterID != plan.PreviousID
 			entries, coversSource, err := issuer.NewJournal(directory, clusterID).ReadEntries(sourceTime)
-			// Unlike a journal, the local entries of a cluster stay after its restore.
-			if err == nil && (!isMissed || clusterID == c.genesis.ClusterID) {
-				entries, err = c.appendLocalEntries(entries, clusterID, directory, index == 0)
-			}
-			if err != nil {
+			local, localErr := c.loadLocalEntries(plan, clusterID, directory, index == 0)
+			if err := errors.Join(err, localErr); err != nil {
 				return nil, false, err
 			}
+			entries = append(entries, local...)
 			isComplete, entryCount = isComplete || (coversSource && !isMissed), entryCount+len(entries)
 			for _, entry := range entries {
 				if isMissed || entry.Sequence > sequence || (entry.Sequence == 0 && entry.TimeNs >= earliestNs) {
@@ -62,11 +60,14 @@ func (c *Company) readJournals(
 	}), isComplete, nil
 }
 
-// appendLocalEntries adds the entries that no issuer has stored: those of a client in directory, or if isOwnIssuer,
+// loadLocalEntries returns the entries that no issuer has stored: those of a client in directory, or if isOwnIssuer,
 // those of the client and the confirmations in the company's directory.
-func (c *Company) appendLocalEntries(
-	entries []*wire.JournalEntry, clusterID wire.Digest, directory string, isOwnIssuer bool,
+func (c *Company) loadLocalEntries(
+	plan *membership.RestorePlan, clusterID wire.Digest, directory string, isOwnIssuer bool,
 ) ([]*wire.JournalEntry, error) {
+	if clusterID != plan.PreviousID && clusterID != c.genesis.ClusterID {
+		return nil, nil // Unlike a journal, these stay after the restore that has used them.
+	}
 	var confirmed []*wire.JournalEntry
 	var confirmedErr error
 	if isOwnIssuer {
@@ -74,5 +75,5 @@ func (c *Company) appendLocalEntries(
 		confirmed, confirmedErr = config.LoadWithdrawals(c.getConfirmedDirectory(clusterID))
 	}
 	unjournaled, err := config.LoadWithdrawals(config.BuildUnjournaledPath(directory, clusterID))
-	return slices.Concat(entries, confirmed, unjournaled), errors.Join(confirmedErr, err)
+	return append(confirmed, unjournaled...), errors.Join(confirmedErr, err)
 }

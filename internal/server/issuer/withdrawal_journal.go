@@ -154,8 +154,8 @@ func (s *service) startJournal() {
 	}
 }
 
-// journalWithdrawals records a gap unless it stores all of entry. A caller that the cluster denies now may have lost its
-// access just after its write.
+// journalWithdrawals records a gap unless it stores all of entry. A caller that the cluster denies now may have lost
+// its access just after its write.
 func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry) ([]*wire.IssuerResult, error) {
 	if err := c.authenticateCaller(pki.RoleOperator, pki.RoleWorkload); err != nil {
 		return nil, err
