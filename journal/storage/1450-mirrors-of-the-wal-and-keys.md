@@ -39,6 +39,9 @@ The objections of a second reader to design 1353:
 **Tests.** `TestClusterOutlastsFlippedBitInMoreThanFaultCountLogs`, `TestClusterOutlastsFlippedBitInKeyAndOwnerFilesOfStoppedReplicas`, `TestRunningReplicaRepairsItsWAL`, `internal/storage/wal/repair_test.go`,
 `internal/storage/datadir/mirrored_file_test.go`. Tests that expect a lost disk now damage both copies.
 
+**A regression of the first version.** The reproduction of a failed sync on a thin volume lost three disks again. The scrub at the stop had dropped the failed write's pages from the cache, and ext4 then
+reported `EIO` for them. The scrub now drops only synced pages, and `Close` writes its marker after a failure too (`TestUnreadableFrameOfFailedSyncIsDropped`).
+
 ## Cost
 
 `BenchmarkWALAppend` on ext4, 4 cores of a loaded machine, three alternating runs:

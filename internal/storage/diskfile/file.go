@@ -125,9 +125,12 @@ func SalvageFile(fileSystem vfs.FS, path string) ([]byte, error) {
 }
 
 // DropCachedFile makes the next read of the synced file at path bypass the page cache.
-func DropCachedFile(fileSystem vfs.FS, path string) {
+func DropCachedFile(fileSystem vfs.FS, path string) { DropCachedFilePrefix(fileSystem, path, 0) }
+
+// DropCachedFilePrefix is DropCachedFile for the whole pages within the first byteCount bytes, or for all if that is 0.
+func DropCachedFilePrefix(fileSystem vfs.FS, path string, byteCount int) {
 	if file, err := fileSystem.Open(path); err == nil { // Otherwise that read fails too.
-		DropCachedPages(file)
+		dropCachedPrefix(file, byteCount)
 		_ = file.Close()
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 // A mirror is a second file with a segment's envelope and frames, at the same offsets. A frame is written to it only
 // after the segment's sync, so every valid frame in a mirror was durable in the segment. A mirror is never synced, and
-// stops at a full disk, so it may lack any frame. Only Close ends it with a sync marker, which proves that the segment
-// has no later frame.
+// stops at a full disk, so it may lack any frame. Only Close ends it with a sync marker, which proves that no later
+// frame of the segment was acknowledged.
 //
 // Releases without mirrors take the file for a spare by its suffix, and so overwrite and delete its records.
 const mirrorSuffix = ".mirror" + spareSuffix

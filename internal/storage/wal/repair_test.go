@@ -232,6 +232,21 @@ func TestOpenRepairsUnreadablePageUnlessItMayHideFrames(t *testing.T) {
 	})
 }
 
+// On a thin volume that was full, ext4 can report EIO for the pages of the failed write.
+func TestUnreadableFrameOfFailedSyncIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		injector := &disktest.FaultInjector{}
+		disk := &unreadablePageFS{FS: errorfs.Wrap(vfs.NewMem(), injector)}
+		wal, expected := writeMirroredWAL(t, disk, 3000)
+		injector.ScheduleFault(disktest.IsSync, 0, syscall.ENOSPC)
+		require.ErrorIs(t, wal.Append(buildRecords(mirroredRecordCount+1, mirroredRecordCount+1, 9000)), diskfile.ErrFatal)
+		disk.path, disk.pageOffset = wal.getSegmentPath(lastSegmentIndex), wal.active.endOffset/4096*4096
+		require.NoError(t, wal.Close())
+		_, records := openWAL(t, disk)
+		requireRecords(t, expected, records)
+	})
+}
+
 func TestScrubRepairsSegmentsAndMirrorsOfOpenWAL(t *testing.T) {
 	for name, damage := range fileDamages {
 		t.Run(name, func(t *testing.T) {

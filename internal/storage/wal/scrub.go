@@ -29,9 +29,10 @@ func (w *WAL) Scrub() (err error) {
 // isExtentIntact runs without the mutex, so a truncation can make it return false. It reads the mirror through the page
 // cache, because dropping its pages would write all of them at once.
 func (w *WAL) isExtentIntact(extent segmentExtent) bool {
-	diskfile.DropCachedFile(w.fileSystem, w.getSegmentPath(extent.firstIndex))
-	files, err := w.readSegmentFiles(extent.firstIndex)
 	end := extent.endOffset
+	// Later pages stay. After a failed sync, ext4 can report EIO for them, and the next start needs their cached content.
+	diskfile.DropCachedFilePrefix(w.fileSystem, w.getSegmentPath(extent.firstIndex), end)
+	files, err := w.readSegmentFiles(extent.firstIndex)
 	if errors.Join(err, files.readErr, files.mirrorReadErr) != nil || min(len(files.data), len(files.mirror)) < end {
 		return false
 	}
