@@ -35,6 +35,14 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+// errStructureCorrupt is Linux's EUCLEAN, which other systems do not define.
+const errStructureCorrupt = syscall.Errno(117)
+
+// isDamageReport reports whether a read has failed in the disk (EIO), or in the metadata that ext4 and XFS verify.
+func isDamageReport(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errStructureCorrupt)
+}
+
 // ClassifyWriteError classifies the result of any modification other than a sync.
 func ClassifyWriteError(err error) error {
 	if IsDiskFull(err) {

@@ -135,7 +135,7 @@ func DropCachedFilePrefix(fileSystem vfs.FS, path string, byteCount int) {
 	}
 }
 
-// ReadAt fills data from offset. It returns ErrUnreadable if the disk keeps reporting EIO, as it does for a bad sector
+// ReadAt fills data from offset. It returns ErrUnreadable if the disk keeps reporting a bad sector
 // or a failed checksum of the file system. If the whole volume has failed, nothing can be moved aside either.
 func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
 	return readWithRetries(file, data, offset, readAttemptCount)
@@ -144,7 +144,7 @@ func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
 func readWithRetries(file io.ReaderAt, data []byte, offset int64, attemptCount int) error {
 	for attempt := 1; len(data) > 0; attempt++ {
 		_, err := file.ReadAt(data, offset)
-		if !errors.Is(err, syscall.EIO) {
+		if !isDamageReport(err) {
 			return err
 		}
 		if attempt == attemptCount {

@@ -12,22 +12,32 @@ import (
 // failingFile fails every read that includes a byte from start to end.
 type failingFile struct {
 	start, end      int64
+	err             error
 	failedReadCount int
 }
 
 func (f *failingFile) ReadAt(data []byte, offset int64) (int, error) {
 	if offset < f.end && f.start < offset+int64(len(data)) {
 		f.failedReadCount++
-		return 0, syscall.EIO
+		return 0, f.err
 	}
 	return len(data), nil
+}
+
+func TestFileSystemReportOfDamageIsUnreadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, readErr := range []error{syscall.EIO, syscall.EBADMSG, errStructureCorrupt} {
+			require.ErrorIs(t, ReadAt(&failingFile{end: 1, err: readErr}, make([]byte, 1), 0), ErrUnreadable)
+		}
+		require.NotErrorIs(t, ReadAt(&failingFile{end: 1, err: syscall.ENOMEM}, make([]byte, 1), 0), ErrCorrupt)
+	})
 }
 
 func TestReadFailuresSpareBadPagesAndForgetThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const badPageCount, valueBytes = 16, 128
 		var failures ReadFailures
-		file := &failingFile{start: pageBytes, end: (1 + badPageCount) * pageBytes}
+		file := &failingFile{start: pageBytes, end: (1 + badPageCount) * pageBytes, err: syscall.EIO}
 		require.ErrorIs(t, failures.ReadAt(file, make([]byte, 2*pageBytes), 0), ErrUnreadable)
 		for offset := int64(0); offset < file.end+pageBytes; offset += valueBytes {
 			err := failures.ReadAt(file, make([]byte, valueBytes), offset)
