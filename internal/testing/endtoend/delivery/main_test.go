@@ -106,7 +106,12 @@ func (p *process) getOutput() string {
 }
 
 func (f *fixture) startProcess(t *testing.T, arguments ...string) *process {
-	p := &process{command: exec.CommandContext(t.Context(), "heptad", addTimeout(arguments)...)}
+	return f.startCommand(t, addTimeout(arguments)...)
+}
+
+// startCommand is startProcess for a command without --timeout.
+func (f *fixture) startCommand(t *testing.T, arguments ...string) *process {
+	p := &process{command: exec.CommandContext(t.Context(), "heptad", arguments...)}
 	p.command.Env = append(os.Environ(), "HEPTAD_CONFIG="+f.Companies[0].ClientConfigPath)
 	p.command.Stdout, p.command.Stderr, p.command.WaitDelay = p, p, endtoend.OperationTimeout
 	p.command.Cancel = func() error { return p.command.Process.Signal(syscall.SIGTERM) }
