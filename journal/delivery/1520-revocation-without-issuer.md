@@ -9,6 +9,6 @@ Found by a model tester.
 **Fix.** That error keeps the verdict, but is no `ErrDenied`, because a revoked CA needs only a new login. `Next` waits 10 s for it. `sync` removes its files, keeps trying, and reads everything again
 after a successful login. An expired certificate still keeps the files.
 
-**Test.** `testRevocationRemovesFilesWithoutIssuer`.
+**Test.** `testRevocationRemovesFilesWithoutIssuer`, in which a second workload gets its files back once the issuer runs.
 
 **Cost.** If a CA is revoked while its issuers are down for over 10 s, the files are missing until a login succeeds. A certificate from a file always behaved so.

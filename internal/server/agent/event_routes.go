@@ -104,7 +104,7 @@ func (c *call) streamEvents(ctx context.Context, connection *websocket.Conn, fee
 }
 
 func (c *call) sendEvents(ctx context.Context, connection *websocket.Conn, changes []client.Change, pattern *regexp.Regexp) error {
-	keyChanges, err := c.readKeyChanges(ctx, changes)
+	keyChanges, err := readKeyChanges(ctx, c.session, c.agent.config.Timeout, changes)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,8 +27,17 @@ type keyChange struct {
 	metadata *client.KeyMetadata
 }
 
+// keyReader is the part of client.Session that readKeyChanges needs.
+type keyReader interface {
+	GetMetadata(ctx context.Context, key string) (client.KeyMetadata, error)
+	GetPermissions(ctx context.Context, name string) (client.Permission, error)
+	ListChanges(ctx context.Context, keyOrPrefix string, from client.Cursor) iter.Seq2[client.Change, error]
+}
+
 // readKeyChanges keeps the order of changes, and omits the keys to which access has ended.
-func (c *call) readKeyChanges(ctx context.Context, changes []client.Change) ([]keyChange, error) {
+func readKeyChanges(
+	ctx context.Context, session keyReader, timeout time.Duration, changes []client.Change,
+) ([]keyChange, error) {
 	keyChanges, changesByKey := make([]keyChange, len(changes)), map[string][]*keyChange{}
 	for index, change := range changes {
 		keyChanges[index].Change = change
@@ -37,15 +47,15 @@ func (c *call) readKeyChanges(ctx context.Context, changes []client.Change) ([]k
 	reads.SetLimit(maxSubscriptionReadCount)
 	for key, changes := range changesByKey {
 		reads.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, c.agent.config.Timeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			for {
-				err := c.describeChanges(ctx, key, changes)
+				err := describeChanges(ctx, session, key, changes)
 				if !errors.Is(err, client.ErrDenied) {
 					return err
 				}
 				// The denial may concern a certificate, or a grant that has been given again since.
-				if permissions, err := c.session.GetPermissions(ctx, key); permissions&client.PermissionRead == 0 {
+				if permissions, err := session.GetPermissions(ctx, key); permissions&client.PermissionRead == 0 {
 					return err
 				}
 			}
@@ -56,13 +66,13 @@ func (c *call) readKeyChanges(ctx context.Context, changes []client.Change) ([]k
 }
 
 // describeChanges completes the changes of key, or leaves their metadata nil after an error.
-func (c *call) describeChanges(ctx context.Context, key string, changes []*keyChange) error {
-	metadata, err := c.session.GetMetadata(ctx, key)
+func describeChanges(ctx context.Context, session keyReader, key string, changes []*keyChange) error {
+	metadata, err := session.GetMetadata(ctx, key)
 	if err != nil && !errors.Is(err, client.ErrNotFound) {
 		return err
 	}
 	if err := setCurrentVersions(changes, metadata, func(from client.Cursor) iter.Seq2[client.Change, error] {
-		return c.session.ListChanges(ctx, key, from)
+		return session.ListChanges(ctx, key, from)
 	}); err != nil {
 		return err
 	}

@@ -151,9 +151,9 @@ func (f *loginFixture) startFollowers(t *testing.T) *followers {
 	login := caller.WithToken("").Require(t, http.StatusOK, "POST", "auth/jwt/login", fmt.Sprintf(`{"jwt":%q}`, jwt))
 	started := &followers{caller: caller.WithToken(login.GetString(t, "auth.client_token")), directory: t.TempDir()}
 	options := &websocket.DialOptions{HTTPHeader: http.Header{"X-Vault-Token": {started.caller.Token}}}
-	var err error
-	started.events, _, err = websocket.Dial(endtoend.NewContext(t), caller.URL+"/v1/sys/events/subscribe/*?json=true", options)
+	events, _, err := websocket.Dial(endtoend.NewContext(t), caller.URL+"/v1/sys/events/subscribe/*?json=true", options)
 	require.NoError(t, err)
+	started.events = events
 	t.Cleanup(func() { _ = started.events.CloseNow() })
 
 	settings := config.Client{TrustFile: company.TrustPath, IssuerAddress: company.IssuerAddresses}
@@ -206,7 +206,9 @@ func (f *followers) requireAgreement(t *testing.T, model changeLogModel, values 
 	require.Equal(t, expectedNames, names)
 	require.Equal(t, values, f.mountVolume())
 	waitUntilEqual(t, "sync", values, func() (map[string]string, error) { return readDirectory(f.directory) })
-	waitUntilEqual(t, "audit", model.puts, func() ([]string, error) { return listAuditedPuts(t, f.audit.getOutput()), nil })
+	waitUntilEqual(t, "audit", model.puts, func() ([]string, error) {
+		return listAuditedPuts(t, f.audit.getOutput()), nil
+	})
 }
 
 // In each round the commands are paused, and the events unread, during some of the writes and a change of access.

@@ -130,11 +130,18 @@ func (f *loginFixture) testValueFromBeforeGrantAffectsOnlyItsKey(t *testing.T) {
 }
 
 func (f *loginFixture) testRevocationRemovesFilesWithoutIssuer(t *testing.T) {
-	follower, path, _ := f.startLoginSync(t, "org1/default/revoked/", map[string]any{"sub": "revoked"})
+	revoked, path, _ := f.startLoginSync(t, "org1/default/revoked/", map[string]any{"sub": "revoked"})
+	outdated, _, _ := f.startLoginSync(t, "org1/default/outdated/", map[string]any{"sub": "outdated"})
 	f.KillIssuers(0)
-	defer f.StartIssuers(0)
 	_, err := f.session.RevokeWorkload(endtoend.NewContext(t), "spiffe://org1.example/pod/revoked")
 	require.NoError(t, err)
-	follower.waitForOutput(t, "removed password", 1)
+	cutoff := time.Now().Add(-29 * time.Second) // Certificates are backdated by 30 s.
+	_, err = f.session.RevokeWorkloadsIssuedBefore(endtoend.NewContext(t), cutoff)
+	require.NoError(t, err)
+	revoked.waitForOutput(t, "removed password", 1)
+	outdated.waitForOutput(t, "removed password", 1)
+
+	f.StartIssuers(0)
+	outdated.waitForOutput(t, "written password", 2)
 	require.NoFileExists(t, path)
 }
