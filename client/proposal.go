@@ -119,7 +119,7 @@ func (s *Session) ApproveChange(ctx context.Context, change ClusterChange) (Appr
 		return Approval{}, err
 	}
 	members := answer.Epoch.MemberList
-	if err := s.checkChange(ctx, members, change); err != nil {
+	if err := s.checkChange(ctx, answer.Epoch, change); err != nil {
 		return Approval{}, err
 	}
 	approval, err := s.sendCommand(ctx, "proposal "+change.GetID(), &wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: &wire.Approve{
@@ -134,8 +134,9 @@ func (s *Session) ApproveChange(ctx context.Context, change ClusterChange) (Appr
 }
 
 // checkChange gives the reason for most rejections, of which the cluster returns only a code. It also
-// keeps a company from approving a protocol version that would stop its own replica.
-func (s *Session) checkChange(ctx context.Context, members *membership.MemberList, change ClusterChange) error {
+// keeps a company from approving a protocol version that would stop its own replica, or a change that revives
+// an earlier member list.
+func (s *Session) checkChange(ctx context.Context, epoch *membership.Epoch, change ClusterChange) error {
 	switch kind := change.decode().Kind.(type) {
 	case nil:
 		return fmt.Errorf("%w: the change is empty, or of a kind that this build does not know", ErrInvalid)
@@ -147,7 +148,7 @@ func (s *Session) checkChange(ctx context.Context, members *membership.MemberLis
 		if err != nil {
 			return err
 		}
-		own := statuses[members.FindMember(s.company)]
+		own := statuses[epoch.FindMember(s.company)]
 		if own.Err != nil {
 			return fmt.Errorf("ask the replica of %s for its protocol version: %w", s.company, own.Err)
 		}
@@ -155,9 +156,14 @@ func (s *Session) checkChange(ctx context.Context, members *membership.MemberLis
 			return fmt.Errorf("%w: the replica of %s supports protocol versions up to %d, not %d; upgrade it first", ErrInvalid, s.company, supported, kind.ProtocolVersion)
 		}
 	default:
-		if _, err := members.ApplyStep(&wire.MemberListStep{Change: change.encoded}); err != nil {
+		next, err := epoch.ApplyStep(&wire.MemberListStep{Change: change.encoded})
+		if added := change.decode().GetAddMember(); err == nil && added != nil {
+			next, err = next.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(next.FindMember(added.Member.Name))})
+		}
+		if err != nil {
 			return newInvalidError(err)
 		}
+		return s.checkEarlierLists(ctx, epoch, next)
 	}
 	return nil
 }

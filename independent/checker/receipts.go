@@ -45,12 +45,16 @@ func compareResult(event *history.Event, result message) error {
 	if result.getNumber(1) != resultCodes[event.Outcome] || result.getNumber(2) != 1 || position != event.Position {
 		return fmt.Errorf("the signed result has code=%d is_recorded=%d position=%v", result.getNumber(1), result.getNumber(2), position)
 	}
-	if !isOK(event) {
+	if !isOK(event) || len(event.Steps) == 0 { // A revocation or a change of a grant records no steps.
 		return nil
 	}
-	// The installation of a data key precedes the caller's operations.
+	// The installation of a data key directly precedes the caller's first put.
 	operations := result.listMessages(6)
-	if !slices.EqualFunc(operations[max(0, len(operations)-len(event.Steps)):], event.Steps, func(operation message, step history.Step) bool {
+	firstPutIndex := slices.IndexFunc(event.Steps, func(step history.Step) bool { return step.Value != "" })
+	if len(operations) == len(event.Steps)+1 && firstPutIndex >= 0 {
+		operations = slices.Delete(operations, firstPutIndex, firstPutIndex+1)
+	}
+	if !slices.EqualFunc(operations, event.Steps, func(operation message, step history.Step) bool {
 		return operation.getNumber(1) == step.Version
 	}) {
 		return errors.New("the signed result has other versions")

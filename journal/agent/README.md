@@ -43,3 +43,9 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [0851-agent-versions-and-conditions](0851-agent-versions-and-conditions.md) | The agent's version numbers and conditions |
 | [1090-batch-tokens](1090-batch-tokens.md) | Several agents behind one Service |
 | [1241-grouped-token-checks](1241-grouped-token-checks.md) | Agents' polls exhausted a low request quota |
+| [1515-event-type-from-later-metadata](1515-event-type-from-later-metadata.md) | An event's type came from later metadata (`agent-2`) |
+| [1516-purges-of-deleted-namespace](1516-purges-of-deleted-namespace.md) | A subscription lost the purges of a deleted namespace (`followup-4`) |
+| [1526-scan-omitted-granted-scopes](1526-scan-omitted-granted-scopes.md) | `SCAN` of a company omitted the caller's prefixes and keys (`followup-5`) |
+| [1527-watches-of-one-workload](1527-watches-of-one-workload.md) | One workload took all of an agent's watches (`soak-3`) |
+| [1528-memory-of-a-patch](1528-memory-of-a-patch.md) | One patch took 2.7 GiB (`soak-6`) |
+| [1529-logins-held-all-connections](1529-logins-held-all-connections.md) | Waiting logins held all of the agent's connections |

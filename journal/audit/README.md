@@ -20,3 +20,5 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [0622-audit-of-reads-renewed-through-status](0622-audit-of-reads-renewed-through-status.md) | The audit of reads renewed its certificate through a status call |
 | [0841-classes-of-read-records](0841-classes-of-read-records.md) | Classes of read records |
 | [1260-streaming-reads](1260-streaming-reads.md) | Streaming and aggregating reads |
+| [1530-gap-before-first-change](1530-gap-before-first-change.md) | `audit --follow` skipped lost changes before its first one (`upgrade-8`) |
+| [1532-gap-of-reads-after-restart](1532-gap-of-reads-after-restart.md) | A follower got no `gap` for reads that were deleted before a replica's restart |

@@ -35,3 +35,10 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1121-new-data-keys-made-most-late-requests](1121-new-data-keys-made-most-late-requests.md) | New data keys made most of the late requests |
 | [1210-concurrent-installs](1210-concurrent-installs.md) | Concurrent installs of a data key |
 | [1323-data-key-without-wraps](1323-data-key-without-wraps.md) | A put was saved under a data key without a wrap |
+| [1465-a-shared-cache-decrypted-for-the-wrong-workload](1465-a-shared-cache-decrypted-for-the-wrong-workload.md) | A shared cache decrypted for the wrong workload |
+| [1466-one-slow-grant-ended-the-wait-for-all-wraps](1466-one-slow-grant-ended-the-wait-for-all-wraps.md) | One slow grant ended the wait for all wraps |
+| [1467-a-missing-recovery-wrap-stopped-the-whole-rewrap](1467-a-missing-recovery-wrap-stopped-the-whole-rewrap.md) | A missing recovery wrap stopped the whole rewrap |
+| [1468-install-files-gave-up-the-only-copy-of-a-key](1468-install-files-gave-up-the-only-copy-of-a-key.md) | `install-files` gave up the only copy of a key |
+| [1469-nobody-rewrapped-a-removed-companys-namespaces](1469-nobody-rewrapped-a-removed-companys-namespaces.md) | Nobody rewrapped a removed company's namespaces |
+| [1470-a-returned-owner-could-not-get-its-wraps](1470-a-returned-owner-could-not-get-its-wraps.md) | A returned owner could not get its wraps |
+| [1496-put-during-the-deletion-of-its-scope](1496-put-during-the-deletion-of-its-scope.md) | A put failed while its empty scope was deleted |

@@ -39,3 +39,15 @@
 | [0852-safe-delivery-defaults](0852-safe-delivery-defaults.md) | Variable names, denials and partial quotas |
 | [1091-csi-provider](1091-csi-provider.md) | The CSI provider |
 | [1150-a-volume-at-one-point](1150-a-volume-at-one-point.md) | Reading a CSI volume at one point |
+| [1498-import-after-a-grant](1498-import-after-a-grant.md) | A first grant made the Vault import skip every key |
+| [1499-import-left-a-key-without-a-value](1499-import-left-a-key-without-a-value.md) | A repeated import left a key without a value |
+| [1517-sync-of-one-key](1517-sync-of-one-key.md) | `sync --key` removed the files of other keys (`agent-3`) |
+| [1518-local-denial-removed-files](1518-local-denial-removed-files.md) | `sync` took a local denial for a quorum's (`agent-4`) |
+| [1519-deleted-scope-ended-sync](1519-deleted-scope-ended-sync.md) | A deleted inner scope ended `sync` with a usage error (`access-2`) |
+| [1520-revocation-without-issuer](1520-revocation-without-issuer.md) | A revoked `sync` kept its files while its issuer was down (`agent-5`) |
+| [1521-files-of-deleted-namespace](1521-files-of-deleted-namespace.md) | An operator's `sync` kept the files of a deleted namespace (`agent-6`) |
+| [1522-value-from-before-grant](1522-value-from-before-grant.md) | A value from before the grant ended `sync --key` (`history-3`) |
+| [1523-unselected-unreadable-key](1523-unselected-unreadable-key.md) | An unreadable key blocked an `exec` that did not select it (`history-4`) |
+| [1524-denied-volume-dropped-login](1524-denied-volume-dropped-login.md) | One denied CSI volume dropped the pod's login (`followup-8`) |
+| [1525-volume-size](1525-volume-size.md) | The driver refused a CSI volume just below 4 MiB (`agent-7`) |
+| [1531-late-expiry](1531-late-expiry.md) | `sync` and `WatchSecret` kept an expired value behind other expiries (`soak-5`) |

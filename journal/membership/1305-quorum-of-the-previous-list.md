@@ -12,15 +12,18 @@ Found by a model tester, with unchanged binaries.
 - Waiting there halts the cluster, so a candidate sends its INSTALL-KEYS only once that many report its epoch. My first version also withheld repetitions, which left a lost command unsent (`TestR7ListIsNotSavedBeforeItHasCommittedBlock`).
 
 **What is impossible.** A replacement among 3f+1 needs 2f+1 of the 3f remaining voters. Let f of them fall silent just as the promotion is ordered. If they have crashed, the cluster must go on. If they are only cut off, they, the replaced company and
-f members that lie later are a previous quorum, which must serve because it cannot tell itself from a cluster with f crashes. The others cannot distinguish the two cases. A joint configuration moves the same problem to its own first step.
-So the hand-over needs one fewer there, and only the candidate's wait protects a replacement: the cut must now fall between its check and the barrier. A removal and then an addition has no such window, and tolerates f-1 in between.
+f members that lie later are a previous quorum, which must serve because it cannot tell itself from a cluster with f crashes. The others cannot distinguish the two cases. So a replacement cannot both be safe and complete while f others stay silent.
+The hand-over needs one fewer there, and only the candidate's wait protects a replacement: the cut must now fall between its check and the barrier.
+
+I first wrote that a joint configuration only moves the problem. A model tester showed that to be wrong: a first step that removes nobody is safe, and the removal can then wait for a durable fact.
+An addition followed by a removal does that (1430). `--replace` still does both in one step, because released clients verify that step.
 
 **Tests.** `TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum`, `TestM2LargerListStartsOnlyOncePreviousListHasNoQuorum`, `TestM9FaultyMembersCannotBlockTheirOwnReplacement`.
 `TestReplacementStartsOnlyOncePreviousListHasNoQuorum` is expected to fail. `TestHandOverFinishesWithoutTheReplacedMember` now stops its member after the candidate's check, or no hand-over would begin.
 
 **Cost.** f members that are down delay the replacement of another member, though not their own, nor any removal.
 
-**Not done.** A replica on a fork does not report it or recover by itself. After growth to seven, two Byzantine members are f+1 of the previous list for a replica that still has it; a threshold of q-f would cover that.
+**Not done.** After growth to seven, two Byzantine members are f+1 of the previous list for a replica that still has it; a threshold of q-f would cover that.
 
 **A model tester broke this fix.** Seven voters add an eighth and then remove another, while two are down. Each hand-over meets its own bound, but the first one counted the member that the second removes.
-The log forked on real processes as before. The bound must hold for every earlier list, and not only for the previous one. That is open.
+The log forked on real processes as before. The bound must hold for every earlier list, and not only for the previous one: see 1430, and 1431 for the recovery from a fork.

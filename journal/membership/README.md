@@ -28,3 +28,6 @@ Epochs, key rotation, suspension and changes of the member list. [The main index
 | [0873-epoch-claims-as-vector-clocks](0873-epoch-claims-as-vector-clocks.md) | Epoch claims as vector clocks |
 | [1302-command-cancelled-by-a-peer](1302-command-cancelled-by-a-peer.md) | Two Byzantine members censored a suspension (`member-1`) |
 | [1305-quorum-of-the-previous-list](1305-quorum-of-the-previous-list.md) | The previous member list kept its quorum (`member-3`) |
+| [1430-quorum-of-an-earlier-list](1430-quorum-of-an-earlier-list.md) | A removal gave an earlier member list its quorum back |
+| [1431-recovery-from-a-fork](1431-recovery-from-a-fork.md) | A replica on a fork never recovered (`member-3`) |
+| [1432-overdue-removal](1432-overdue-removal.md) | A removal took effect after reads had shown that it had not (`member-2`) |

@@ -14,10 +14,4 @@ Found by a model tester, on real processes with two Byzantine members.
 
 **Cost.** 32 bytes per block, and the WAL's old segments, until that checkpoint.
 
-**Not done, and not reproduced.** By reading, three cases remain:
-
-- two members that each skip another range, so that no range's end has f+1 confirmations;
-- the log's overrun limit of 384 MiB, which drops digests with their blocks;
-- a cluster that v0.4.0 has halted, whose replica has truncated that WAL. It needs a restore from the disk that is furthest ahead.
-
-One rule would cover the first and the last: a confirmation of a block counts for its ancestors, once the fetched ranges link them by hash.
+**What remained.** The log's overrun limit of 384 MiB drops digests with their blocks, and members can skip different ranges. A model tester showed the latter: see 1436.

@@ -30,3 +30,7 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [1351-lost-newest-index-file](1351-lost-newest-index-file.md) | A lost newest index file |
 | [1352-unneeded-keys-after-a-restart](1352-unneeded-keys-after-a-restart.md) | Unneeded keys after a restart |
 | [1353-design-for-a-damaged-wal](1353-design-for-a-damaged-wal.md) | A design for a damaged WAL, key file or OWNER |
+| [1433-empty-directory-counted-as-voter](1433-empty-directory-counted-as-voter.md) | A replica entered recovery with an intact disk (seed 2770013543) |
+| [1434-pacer-and-short-ranges](1434-pacer-and-short-ranges.md) | A catch-up over short epochs never ended (seed 2770005136) |
+| [1436-skipped-checkpoint](1436-skipped-checkpoint.md) | A skipped checkpoint counted as stated, and two liars halted the cluster |
+| [1437-source-that-outlasts-its-transfer](1437-source-that-outlasts-its-transfer.md) | One liar stopped a snapshot transfer forever |

@@ -52,3 +52,13 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1062-one-company-undoes-its-mistake](1062-one-company-undoes-its-mistake.md) | `kv restore` and `kv rollback --at` write new versions |
 | [1240-cas-on-imported-versions](1240-cas-on-imported-versions.md) | A `cas` from the lost history matched an imported version |
 | [1246-lookups-in-a-backup](1246-lookups-in-a-backup.md) | `restore approve` took quadratic time |
+| [1540-grants-of-a-returned-company](1540-grants-of-a-returned-company.md) | A restore gave a returned company its earlier grants back |
+| [1541-enter-discarded-withdrawals](1541-enter-discarded-withdrawals.md) | `company enter` discarded a returning company's withdrawals |
+| [1542-pending-withdrawals-without-a-basis](1542-pending-withdrawals-without-a-basis.md) | `restore confirm` failed on withdrawals from the company's disk |
+| [1543-return-of-an-unconfirmed-voter](1543-return-of-an-unconfirmed-voter.md) | A company that missed a restore and was then removed could not return |
+| [1544-repeated-confirmation](1544-repeated-confirmation.md) | A repeated confirmation brought back cleared holds |
+| [1545-two-missed-restores](1545-two-missed-restores.md) | A company that had missed two restores had no way back |
+| [1546-deleted-namespace-was-no-later-write](1546-deleted-namespace-was-no-later-write.md) | A restore did not notice the deletion of a namespace |
+| [1547-apply-deleted-an-operators-credential](1547-apply-deleted-an-operators-credential.md) | `restore apply` deleted an operator's credential |
+| [1548-namespaces-of-a-company-removed-after-the-source](1548-namespaces-of-a-company-removed-after-the-source.md) | A restore closes the namespaces of a company that was removed after the source |
+| [1549-going-back-lost-cutoffs](1549-going-back-lost-cutoffs.md) | Going back readmitted certificates that a cutoff had revoked |

@@ -30,3 +30,4 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1400-timeout-ran-in-the-queue](1400-timeout-ran-in-the-queue.md) | Attempts spent their timeout in a queue |
 | [1401-plaintext-to-mysql](1401-plaintext-to-mysql.md) | MySQL could receive a password in plaintext |
 | [1402-lagging-read-replica](1402-lagging-read-replica.md) | A lagging read replica refuses a new password (open) |
+| [1500-grant-restarted-the-period](1500-grant-restarted-the-period.md) | A first grant restarted a rotated key's period |

@@ -33,3 +33,9 @@ Execution, quotas, expiry and rules revisions. [The main index](../README.md) li
 | [1322-uncharged-outcomes](1322-uncharged-outcomes.md) | Outcomes of refused writes count toward no quota |
 | [1324-copies-pruned-at-the-limit](1324-copies-pruned-at-the-limit.md) | A grant or a rollback pruned a version at the limit |
 | [1325-default-expiry-of-deleted-versions](1325-default-expiry-of-deleted-versions.md) | A rollback revived a value after its default expiry |
+| [1490-undo-applied-the-present-lifetime](1490-undo-applied-the-present-lifetime.md) | An undo gave an expiry to a value that had none |
+| [1491-metadata-of-a-recreated-key](1491-metadata-of-a-recreated-key.md) | A restore omitted the metadata of a key that was created again |
+| [1492-rollback-during-a-bulk-expiry](1492-rollback-during-a-bulk-expiry.md) | A rollback failed with a conflict while other keys expired |
+| [1493-truncated-times-of-versions](1493-truncated-times-of-versions.md) | A rollback to a printed time chose the version before it |
+| [1495-deletion-of-a-large-namespace](1495-deletion-of-a-large-namespace.md) | A refused deletion had removed the namespace's grants |
+| [1497-races-of-the-version-count](1497-races-of-the-version-count.md) | The count of versions before the switch had three gaps |

@@ -25,3 +25,6 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [0932-summaries-in-the-index](0932-summaries-in-the-index.md) | Summaries in the index |
 | [1022-cold-reads-and-disk-use](1022-cold-reads-and-disk-use.md) | Cold reads and disk use |
 | [1244-scrub-of-key-files](1244-scrub-of-key-files.md) | Damage to the WAL, key files and `OWNER` |
+| [1450-mirrors-of-the-wal-and-keys](1450-mirrors-of-the-wal-and-keys.md) | Damage to the WAL, a key file or OWNER cost the whole disk |
+| [1451-retries-for-every-unreadable-value](1451-retries-for-every-unreadable-value.md) | The repair of an unreadable range took 0.8 s per value |
+| [1452-reopening-reset-counters-and-needed-the-issuer](1452-reopening-reset-counters-and-needed-the-issuer.md) | A reopening reset the damage counters, and needed the issuer |

@@ -44,3 +44,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1281-late-reads-after-a-stall](1281-late-reads-after-a-stall.md) | Late reads after a stall |
 | [1282-pacing-of-short-log-responses](1282-pacing-of-short-log-responses.md) | Pacing of short log responses |
 | [1247-reproductions-before-the-release](1247-reproductions-before-the-release.md) | The testers' reproductions before the release |
+| [1435-receipt-with-an-install-after-a-delete](1435-receipt-with-an-install-after-a-delete.md) | The independent checker rejected a correct receipt |

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/consensus"
 )
 
 const (
@@ -53,12 +55,14 @@ func (p *linkPacer) recordResponse(byteCount int, sendTime, now time.Time) {
 
 // adjustRate halves the limit if isQueueing, and otherwise raises it by a quarter.
 func (p *linkPacer) adjustRate(isQueueing bool) {
+	// Short ranges and the pauses between them keep peakRate far below the link's rate, and would sustain each other.
+	linkRate := max(p.peakRate, consensus.MinTransferRate)
 	if isQueueing {
-		p.rateLimit = max(cmp.Or(p.rateLimit, p.peakRate)/2, guaranteedLinkShare*p.peakRate)
+		p.rateLimit = max(cmp.Or(p.rateLimit, linkRate)/2, guaranteedLinkShare*linkRate)
 		return
 	}
 	p.rateLimit *= 1.25
-	if p.rateLimit > 2*p.peakRate {
+	if p.rateLimit > 2*linkRate {
 		p.rateLimit = 0
 	}
 }

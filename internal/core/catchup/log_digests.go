@@ -1,8 +1,11 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/core/consensus"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -35,6 +38,34 @@ func (l *Log) FindCommittedDigest(sequence uint64) (digest wire.Digest, isKnown 
 		}
 	}
 	return l.GetDigest(sequence)
+}
+
+// FindDigestAfter returns the first block that FindCommittedDigest finds after a sequence that it does not find.
+func (l *Log) FindDigestAfter(sequence uint64) consensus.Reference {
+	for _, run := range l.detachedRuns {
+		if run.firstSequence > sequence {
+			return consensus.Reference{Sequence: run.firstSequence, Digest: run.digests[0]}
+		}
+	}
+	return l.base
+}
+
+// AddParentDigest lets FindCommittedDigest find the parent of block, if it finds block.
+func (l *Log) AddParentDigest(block *operation.Block) {
+	digest, isKnown := l.FindCommittedDigest(block.Sequence)
+	if _, isParentKnown := l.FindCommittedDigest(block.Sequence - 1); isParentKnown || !isKnown || digest != block.Digest {
+		return
+	}
+	parent := digestRun{firstSequence: block.Sequence - 1, digests: []wire.Digest{block.Parent}}
+	index, isRunStart := slices.BinarySearchFunc(l.detachedRuns, block.Sequence, func(run digestRun, target uint64) int {
+		return cmp.Compare(run.firstSequence, target)
+	})
+	if isRunStart {
+		parent.digests = append(parent.digests, l.detachedRuns[index].digests...)
+		l.detachedRuns[index] = parent
+	} else {
+		l.detachedRuns = slices.Insert(l.detachedRuns, index, parent)
+	}
 }
 
 // GetFirstDigestSequence returns the first block that FindCommittedDigest finds.

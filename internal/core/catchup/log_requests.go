@@ -79,7 +79,8 @@ func (l *logFetch) updateBacklog(gaps []sequenceRange) {
 	l.hasBacklog = blockCount > largeLagBlockCount || (l.hasBacklog && blockCount > smallLagBlockCount/4)
 }
 
-func canServeBlock(sequence uint64) func(*wire.Status) bool {
+// CanServeBlock returns a test of whether a member states that its log has the block at sequence.
+func CanServeBlock(sequence uint64) func(*wire.Status) bool {
 	return func(status *wire.Status) bool {
 		return status.LogStartSequence <= sequence && sequence <= status.ExecutedSequence
 	}
@@ -106,7 +107,7 @@ func (f *Fetcher) requestRanges(head, target uint64) {
 		}
 		target = min(target, log.lagSequence)
 	}
-	isLogGone := f.Core.CountMembers(canServeBlock(head+1)) < f.getWeakQuorumSize()
+	isLogGone := f.Core.CountMembers(CanServeBlock(head+1)) < f.getWeakQuorumSize()
 	if isLogGone || log.failureCount >= snapshotFailureCount {
 		f.StartTransfer()
 	}
@@ -171,7 +172,7 @@ func (f *Fetcher) requestRange(missing sequenceRange, head uint64) *request {
 	if missing.first > head+1 && (isBufferFull || isSerial) {
 		return nil
 	}
-	member, isFound := f.chooseSource(log.lastSource+1, canServeBlock(missing.first))
+	member, isFound := f.chooseSource(log.lastSource+1, CanServeBlock(missing.first))
 	if !isFound {
 		return nil
 	}

@@ -61,7 +61,7 @@ func (f *Fetcher) compareSnapshotWithLog(head, target uint64) {
 // Byzantine members can only bias the choice between two ways that both end.
 func (f *Fetcher) isLogCheaper(sequence, snapshotBytes uint64) bool {
 	var statedBytes []uint64
-	hasNextBlock := canServeBlock(f.Core.GetHead().Sequence + 1)
+	hasNextBlock := CanServeBlock(f.Core.GetHead().Sequence + 1)
 	for _, status := range f.Core.GetCountedStatuses() {
 		if statement := FindStatement(status, sequence); statement != nil && hasNextBlock(status) {
 			statedBytes = append(statedBytes, status.MissingLogBytes-min(status.MissingLogBytes, statement.LaterLogBytes))

@@ -171,6 +171,12 @@ func (f *Fetcher) abortTransfer() {
 		}
 		return func() {}, nil
 	})
+	// A source whose bytes keep arriving can hold a request open until the transfer stalls, and must not get the next.
+	for _, open := range f.requests.open {
+		if open.kind == partRequest && f.Clock.Now.Sub(open.waitStartTime) >= f.getRequestTimeout(partRequest) {
+			f.failSource(open.member, open.waitStartTime)
+		}
+	}
 	f.transfer = nil
 	f.requests.cancel(partRequest)
 }

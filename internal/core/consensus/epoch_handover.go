@@ -18,12 +18,9 @@ func (c *Core) CanStartNextEpoch(nextMembers *membership.MemberList, isDiskInDou
 		return true
 	}
 	executedCount, remainingCount := 0, 0
-	for member, status := range c.statuses {
-		hasExecuted := status.GetExecutedSequence() >= c.head.Sequence && !status.GetIsDiskInDoubt()
-		if member == c.Self {
-			hasExecuted = c.IsCounted(member) && !isDiskInDoubt
-		}
-		if !hasExecuted {
+	own := &wire.Status{ExecutedSequence: c.head.Sequence, IsDiskInDoubt: isDiskInDoubt}
+	for member, status := range c.IterateDurableStatuses(own) {
+		if status.ExecutedSequence < c.head.Sequence {
 			continue
 		}
 		executedCount++

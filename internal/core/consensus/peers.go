@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"iter"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/orderstat"
@@ -38,7 +39,7 @@ type peer struct {
 
 const (
 	roundTripSampleCount = 5
-	// resendSpacing is the time per resent message. It keeps votes to a fifth of minTransferRate.
+	// resendSpacing is the time per resent message. It keeps votes to a fifth of MinTransferRate.
 	resendSpacing = 8 * time.Millisecond
 )
 
@@ -134,16 +135,30 @@ func (c *Core) FindKthHighest(k int, ownValue uint64, getValue func(*wire.Status
 	return orderstat.SelectKthHighest(values, k)
 }
 
-// FindQuorumValue is FindKthHighest for q members, for a step that relies on their remembering the value. Other members in
-// recovery (C5) do not count, because their right disks may come back without it. One that only distrusts its key must
-// count: a liar can cause that with retired keys.
-func (c *Core) FindQuorumValue(ownValue uint64, getValue func(*wire.Status) uint64) uint64 {
-	return c.FindKthHighest(c.members.GetQuorumSize(), ownValue, func(status *wire.Status) uint64 {
-		if status.IsDiskInDoubt {
-			return 0
+// IterateDurableStatuses yields the counted members and their statuses, with own for this replica, for a step that
+// relies on their remembering what they state. It omits other members in recovery (C5), because their right disks may
+// come back without that. One that only distrusts its key must count: a liar can cause that with retired keys.
+func (c *Core) IterateDurableStatuses(own *wire.Status) iter.Seq2[int, *wire.Status] {
+	return func(yield func(int, *wire.Status) bool) {
+		for member, status := range c.statuses {
+			if member == c.Self && c.IsCounted(member) {
+				status = own
+			}
+			if status != nil && !status.IsDiskInDoubt && !yield(member, status) {
+				return
+			}
 		}
-		return getValue(status)
-	})
+	}
+}
+
+// findQuorumView returns the highest view that q members of IterateDurableStatuses request or exceed.
+func (c *Core) findQuorumView() uint64 {
+	var buffer [wire.MaxMemberCount]uint64
+	views := buffer[:len(c.statuses)]
+	for member, status := range c.IterateDurableStatuses(&wire.Status{RequestedView: c.GetRequestedView()}) {
+		views[member] = status.RequestedView
+	}
+	return orderstat.SelectKthHighest(views, c.members.GetQuorumSize())
 }
 
 // HasTip reports whether the replica needs no NEW-VIEW for its epoch and view.

@@ -8,8 +8,8 @@ import (
 
 // A large message can take longer on a slow link than every timeout that derives from round trips (O9).
 const (
-	// minTransferRate is the least rate, in bytes per second and connection, at which a transfer suspends a timeout.
-	minTransferRate = 128 << 10
+	// MinTransferRate is the least rate, in bytes per second and connection, at which a transfer suspends a timeout.
+	MinTransferRate = 128 << 10
 	// maxTransferGap is how long bytes that arrived faster than that rate cover a pause.
 	maxTransferGap = time.Second
 	// smallMessageBytes take no longer than a round trip.
@@ -29,7 +29,7 @@ type primaryTransfers struct {
 }
 
 func computeTransferTime(byteCount int) time.Duration {
-	return time.Duration(byteCount) * time.Second / minTransferRate
+	return time.Duration(byteCount) * time.Second / MinTransferRate
 }
 
 // HandleArrivingBytes takes byteCount further bytes of a member's incomplete message.

@@ -25,7 +25,7 @@ func (c *Core) GetRequestedView() uint64 {
 // synchronizeView enters the highest view that a quorum directly asks for (V1, K6).
 func (c *Core) synchronizeView() {
 	for {
-		view := c.FindQuorumValue(c.GetRequestedView(), (*wire.Status).GetRequestedView)
+		view := c.findQuorumView()
 		if view <= c.voting.view {
 			return
 		}

@@ -16,7 +16,8 @@ func (f *fixture) prepareOperations(writes ...*wire.Operation) {
 	f.node.serving.PreparedWrites = &node.PreparedWrites{}
 	for index, write := range writes {
 		header := operation.BlockHeader{Rules: rules.Current, Sequence: f.node.GetExecutedSequence() + 1 + uint64(index), Time: f.now.UnixNano()}
-		f.node.serving.PreparedWrites.AddBlock(operation.NewBlock(header, []*operation.Request{f.signRequest(f.Companies[0].Operator, write)}), f.now)
+		block := operation.NewBlock(header, []*operation.Request{f.signRequest(f.Companies[0].Operator, write)})
+		f.node.serving.PreparedWrites.AddBlock(block, f.node.serving.Members, f.now)
 	}
 }
 

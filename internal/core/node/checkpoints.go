@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/catchup"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -71,7 +72,10 @@ func (c *checkpointState) getLatestSequence() uint64 {
 func (c *checkpointState) addSnapshot(snapshot *mvcc.Snapshot) {
 	c.pinned = append(c.pinned, snapshot)
 	if len(c.digests) == 0 || c.digests[len(c.digests)-1].Sequence < snapshot.Sequence {
-		c.digests = append(slices.Clip(c.digests[max(0, len(c.digests)+1-maxStatedDigestCount):]), &wire.Checkpoint{Sequence: snapshot.Sequence, StateDigest: snapshot.Digest[:]})
+		digest := &wire.Checkpoint{Sequence: snapshot.Sequence, StateDigest: snapshot.Digest[:]}
+		if c.digests = append(slices.Clip(c.digests), digest); len(c.digests) > maxStatedDigestCount {
+			c.digests = slices.Delete(c.digests, 1, 2) // The first is the last that q members have stated.
+		}
 	}
 }
 
@@ -157,29 +161,36 @@ func (n *Node) maintainCheckpoints() {
 	n.truncateWAL(max(certified, min(latest, n.log.GetFirstDigestSequence())))
 }
 
-// getCertifiedSequence returns the last checkpoint that q members state, this replica included.
-func (n *Node) getCertifiedSequence() uint64 {
-	latest := n.checkpoints.getLatestSequence()
-	return min(latest, n.core.FindQuorumValue(latest, getLatestStatedCheckpoint))
-}
-
-func getLatestStatedCheckpoint(status *wire.Status) uint64 {
-	if len(status.Checkpoints) == 0 {
-		return 0
+// getCertifiedSequence returns the last checkpoint that q members state, or this replica's latest if that is earlier.
+// A later checkpoint does not count for an earlier one, which a snapshot may have skipped (C2).
+func (n *Node) getCertifiedSequence() (certified uint64) {
+	own := &wire.Status{Checkpoints: n.checkpoints.buildStatements()}
+	staters := map[uint64]quorum.MemberSet{}
+	for member, status := range n.core.IterateDurableStatuses(own) {
+		for _, statement := range status.Checkpoints {
+			members := staters[statement.GetSequence()]
+			members.Add(member)
+			if staters[statement.GetSequence()] = members; members.GetCount() >= n.members.GetQuorumSize() {
+				certified = max(certified, statement.GetSequence())
+			}
+		}
 	}
-	return status.Checkpoints[len(status.Checkpoints)-1].GetSequence()
+	return min(certified, n.checkpoints.getLatestSequence())
 }
 
 func (n *Node) checkStateDigests() {
 	for _, snapshot := range n.checkpoints.pinned {
-		contradictionCount := 0
+		contradictionCount, cause := 0, ErrStateDiverged
 		for _, status := range n.core.GetCountedStatuses() {
 			if digest := catchup.FindStatement(status, snapshot.Sequence).GetStateDigest(); digest != nil && !bytes.Equal(digest, snapshot.Digest[:]) {
 				contradictionCount++
+				if status.MemberListVersion > n.getEpoch().Version {
+					cause = ErrForked
+				}
 			}
 		}
 		if contradictionCount >= n.getWeakQuorumSize() {
-			n.fail(fmt.Errorf("%w: sequence=%d digest=%s", ErrStateDiverged, snapshot.Sequence, snapshot.Digest))
+			n.fail(fmt.Errorf("%w: sequence=%d digest=%s", cause, snapshot.Sequence, snapshot.Digest))
 		}
 	}
 }

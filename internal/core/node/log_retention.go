@@ -43,8 +43,8 @@ func (n *Node) isLeaseActive(member int, lease logLease) bool {
 	return n.clock.Now.Before(lease.endTime) && !n.members.IsRemoved(member)
 }
 
-// compactLog takes the last checkpoint that q members state. Then f+1 correct ones can state it or a later one, so
-// the blocks before it only save time (C2).
+// compactLog takes the last checkpoint that q members state. f+1 correct ones state it until q state a later
+// one, so the blocks before it only save time (C2).
 func (n *Node) compactLog(certifiedSequence uint64) {
 	n.log.ReleaseDigests(certifiedSequence)
 	n.log.Compact(n.findUnneededSequence(certifiedSequence), certifiedSequence, n.limits.RetainedLogBytes)

@@ -159,6 +159,9 @@ func (e MessageReceived) applyTo(n *Node) {
 		n.handleListStatement(member, e.listStatement)
 	case *wire.PeerMessage_BlockRequest:
 		n.serveBlocks(member, body.BlockRequest)
+	case *wire.PeerMessage_BlockResponse:
+		n.log.AddParentDigest(message.Blocks[0])
+		n.core.HandleMessage(member, message)
 	case *wire.PeerMessage_LogRequest:
 		n.serveLog(member, body.LogRequest)
 	case *wire.PeerMessage_LogResponse:
@@ -167,6 +170,7 @@ func (e MessageReceived) applyTo(n *Node) {
 		n.serveExecutedQuery(member, body.ExecutedQuery)
 	case *wire.PeerMessage_ExecutedAnswer:
 		n.fetcher.HandleExecutedAnswer(member, body.ExecutedAnswer)
+		n.checkExecutedAnswer(member, body.ExecutedAnswer)
 	case *wire.PeerMessage_SnapshotRequest:
 		n.serveSnapshot(member, body.SnapshotRequest)
 	case *wire.PeerMessage_SnapshotResponse:

@@ -41,6 +41,8 @@ type Config struct {
 	IsDiskDamaged bool
 	// MustVerifyState reports that the previous node failed with mvcc.ErrCorrupt.
 	MustVerifyState bool
+	// IsForked reports that the previous node failed with ErrForked.
+	IsForked bool
 	// Scrub paces the search for damage. With the zero value, only reads find it.
 	Scrub ScrubPace
 	// PauseCheckpoint is called on the CheckpointLane between two steps of a checkpoint. It may be nil.
@@ -106,6 +108,8 @@ type Node struct {
 	memberListSteps []*wire.MemberListStep
 	// confirmedListVersion is that of the latest member list that is known to have committed a block.
 	confirmedListVersion uint64
+	forkQueryTime        time.Time
+	skippedBlocks        skippedBlockFetch
 
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache

@@ -23,6 +23,9 @@ var ErrCorruptLog = errors.New("the WAL is corrupt")
 // Open restores a replica from its disk (C4), and enters recovery if that disk is empty, damaged or
 // old (C5). If only the state is damaged, the node rebuilds it and then asks to be reopened (C7).
 func Open(config Config, now time.Time) (*Node, error) {
+	if config.IsForked && !config.IsDiskDamaged {
+		return nil, fmt.Errorf("%w: %w", ErrCorruptLog, ErrForked)
+	}
 	if config.MustVerifyState {
 		return openForRebuild(config, now, mvcc.ErrCorrupt)
 	}
@@ -128,7 +131,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 	for _, block := range replay.blocks {
 		if block.Sequence > head.Sequence {
 			durable.Blocks = append(durable.Blocks, block)
-			n.prepared.AddBlock(block, time.Time{})
+			n.prepared.AddBlock(block, head.Epoch.MemberList, time.Time{})
 		}
 	}
 	n.outbox = consensus.NewOutbox(replay.lastIndex)
@@ -140,7 +143,7 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 		Verifier:         n.verifier,
 		Clock:            &n.clock,
 		Outbox:           n.outbox,
-		HandlePrepare:    func(block *operation.Block) { n.prepared.AddBlock(block, n.clock.GetWallTime()) },
+		HandlePrepare:    n.recordPreparedBlock,
 		HandleDecision:   n.handleDecision,
 		ReleaseDecisions: n.releaseDecisions,
 	}, durable)

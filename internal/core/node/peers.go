@@ -40,6 +40,9 @@ type peer struct {
 	// transferNoticeTime is when the start of its transfer last made a status due (O9).
 	transferNoticeTime time.Time
 
+	// hasOtherLog reports that the member has contradicted a block of this replica under its binding (C9).
+	hasOtherLog bool
+
 	listStatement listStatement
 	stepSendTime  time.Time
 
@@ -120,7 +123,7 @@ func (e BytesArriving) applyTo(n *Node) {
 // unbindPeer ends a binding and everything that the member stated under it (K6).
 func (n *Node) unbindPeer(member int, cause error, isDisconnected bool) {
 	n.peers[member].binding, n.peers[member].lapseCause = nil, cause
-	n.peers[member].listStatement = listStatement{}
+	n.peers[member].listStatement, n.peers[member].hasOtherLog = listStatement{}, false
 	n.core.ForgetMember(member, isDisconnected)
 	n.fetcher.ForgetMember(member)
 }

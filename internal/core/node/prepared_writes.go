@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,14 +35,6 @@ type preparedBlock struct {
 	getNames func() map[string]struct{}
 }
 
-// writeTarget is what one operation can change.
-type writeTarget struct {
-	deadlineNs int64
-	// name is a key or a namespace with a trailing "/". It is empty for a company's or the cluster's records.
-	name       string
-	revocation *wire.Revoke
-}
-
 func (p *PreparedWrites) listBlocks() []*preparedBlock {
 	if blocks := p.blocks.Load(); blocks != nil {
 		return *blocks
@@ -52,10 +43,10 @@ func (p *PreparedWrites) listBlocks() []*preparedBlock {
 }
 
 // AddBlock records a prepared block. Only the node's goroutine calls it.
-func (p *PreparedWrites) AddBlock(block *operation.Block, prepareTime time.Time) {
+func (p *PreparedWrites) AddBlock(block *operation.Block, members *membership.MemberList, prepareTime time.Time) {
 	blocks := p.listBlocks()
 	if !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
-		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block) })
+		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block, members) })
 		getNames := sync.OnceValue(func() map[string]struct{} { return collectNames(listTargets()) })
 		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, prepareTime: prepareTime, listTargets: listTargets, getNames: getNames})))
 	}
@@ -126,9 +117,7 @@ func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Quer
 		if names == nil {
 			names = listReadNames(query)
 		}
-		// An audit log can record any write, and its reader starts at the head.
-		isAuditHead := query.GetAudit() != nil && query.GetAudit().Selector == nil
-		return isAuditHead || target.revokes(reader) || slices.ContainsFunc(names, target.overlaps)
+		return target.changesAnswer(reader, query, names)
 	}
 	for _, block := range p.listBlocks() {
 		if p.hasOverdueTarget(block, now, changesAnswer) {
@@ -149,82 +138,6 @@ func (p *PreparedWrites) hasOverdueTarget(block *preparedBlock, now time.Time, i
 	})
 }
 
-func (t writeTarget) revokes(reader *membership.Identity) bool {
-	if role, beforeS := operation.GetCutoff(t.revocation); role != "" { // The signer's company is not known here.
-		return reader.Role == role && reader.FirstIssuedUnix < beforeS
-	}
-	return t.revocation != nil && (t.revocation.GetId() == reader.ID ||
-		slices.ContainsFunc(reader.Fingerprints, func(fingerprint wire.Digest) bool { return slices.Equal(fingerprint[:], t.revocation.GetFingerprint()) }))
-}
-
-func (t writeTarget) overlaps(name string) bool {
-	covers := func(prefix, other string) bool {
-		return strings.HasSuffix(prefix, "/") && strings.HasPrefix(other, prefix)
-	}
-	return t.name == name || covers(t.name, name) || covers(name, t.name)
-}
-
-func listWriteTargets(block *operation.Block) (targets []writeTarget) {
-	for _, request := range block.Requests {
-		for _, write := range request.Writes {
-			deadlineNs := write.Body.DeadlineNs
-			var transaction wire.Transaction
-			var command wire.MembershipCommand
-			switch {
-			case !request.IsMembershipCommand():
-				_ = wire.DecodeBounded(write.Body.Transaction, &transaction) // Execution rejects what does not decode.
-			case wire.DecodeBounded(write.Body.MembershipCommand, &command) == nil && command.GetInstallKeys() == nil:
-				targets = append(targets, writeTarget{deadlineNs: deadlineNs})
-			}
-			for _, entry := range transaction.Operations {
-				if name, isVisible := getWrittenName(entry); isVisible {
-					targets = append(targets, writeTarget{deadlineNs: deadlineNs, name: name, revocation: entry.GetRevoke()})
-				}
-			}
-		}
-	}
-	return targets
-}
-
-// getWrittenName returns writeTarget.name. isVisible is false if no read of a user shows the operation.
-func getWrittenName(entry *wire.Operation) (name string, isVisible bool) {
-	if entry.GetCondition() != nil || entry.GetInstallDataKey() != nil || entry.GetRepairWraps() != nil {
-		return "", false
-	}
-	scope := entry.GetCreateNamespace().GetNamespace() + entry.GetCreateScope().GetScope() + entry.GetDeleteScope().GetScope() +
-		entry.GetSetGrant().GetNamespace() + entry.GetRemoveGrant().GetNamespace() + entry.GetSetBlock().GetNamespace()
-	if scope != "" {
-		return operation.ConvertToKeyOrPrefix(scope), true
-	}
-	return entry.GetPut().GetKey() + entry.GetDelete().GetKey() + entry.GetUndelete().GetKey() + entry.GetDestroy().GetKey() + entry.GetPurge().GetKey() + entry.GetUpdateMetadata().GetKey(), true
-}
-
-// listReadNames returns the keys and prefixes of a query, in the form of writeTarget.name.
-func listReadNames(query *wire.Query) (names []string) {
-	switch kind := query.GetKind().(type) {
-	case *wire.Query_Get:
-		return []string{kind.Get.GetKey()}
-	case *wire.Query_MultiGet:
-		for _, get := range kind.MultiGet.GetGets() {
-			names = append(names, get.GetKey())
-		}
-	case *wire.Query_Metadata:
-		return []string{kind.Metadata.GetKey()}
-	case *wire.Query_List:
-		return []string{kind.List.GetPrefix()}
-	case *wire.Query_Changes:
-		return []string{kind.Changes.GetKeyOrPrefix()}
-	case *wire.Query_Namespace:
-		return []string{operation.ConvertToKeyOrPrefix(kind.Namespace.GetNamespace())}
-	case *wire.Query_GrantList:
-		return []string{operation.ConvertToKeyOrPrefix(kind.GrantList.GetScope())}
-	case *wire.Query_Permissions:
-		return []string{operation.ConvertToKeyOrPrefix(kind.Permissions.GetName())}
-	case *wire.Query_NamespaceList:
-		return []string{kind.NamespaceList.GetCompany() + "/"}
-	case *wire.Query_Membership, *wire.Query_Quota, *wire.Query_WorkloadList, *wire.Query_WrappingKeys,
-		*wire.Query_HoldList:
-		return []string{""}
-	}
-	return names
+func (n *Node) recordPreparedBlock(block *operation.Block) {
+	n.prepared.AddBlock(block, n.getEpoch().MemberList, n.clock.GetWallTime())
 }

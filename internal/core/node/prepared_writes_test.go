@@ -19,7 +19,7 @@ func buildPreparedPut(deadline time.Time) *PreparedWrites {
 	writes.AddBlock(&operation.Block{
 		BlockHeader: operation.BlockHeader{Sequence: 1, Time: deadline.Add(-time.Minute).UnixNano()},
 		Requests:    []*operation.Request{{Body: body, Writes: []operation.Write{{Body: body}}}},
-	}, time.Time{})
+	}, nil, time.Time{})
 	return writes
 }
 

@@ -21,7 +21,7 @@ var errRebuildEnded = errors.New("the rebuild of the state has ended")
 // value of Config.MustVerifyState for that one.
 func MustReopen(failure error) (mustReopen, mustVerifyState bool) {
 	mustVerifyState = errors.Is(failure, mvcc.ErrCorrupt)
-	return mustVerifyState || errors.Is(failure, errRebuildEnded), mustVerifyState
+	return mustVerifyState || errors.Is(failure, errRebuildEnded) || errors.Is(failure, ErrForked), mustVerifyState
 }
 
 // rebuildState belongs to a node whose state is too damaged to replay the WAL (C7). It has no key and writes no record,

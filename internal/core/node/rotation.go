@@ -203,7 +203,8 @@ func (n *Node) discardUnsubmittedKeys() {
 func (n *Node) hasVotingQuorum() bool {
 	voterCount := 0
 	for member, status := range n.core.GetCountedStatuses() {
-		isReady := status.GetIsSynchronized() && !status.GetIsRecovering()
+		// An empty directory of a restored cluster reports no recovery in epoch 0, which lists no key.
+		isReady := status.GetIsSynchronized() && !status.IsRecovering && status.Epoch >= n.getEpoch().Number
 		if isReady && membership.CanVote(n.getEpoch().GetMemberKeys(member)) {
 			voterCount++
 		}

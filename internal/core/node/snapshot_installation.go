@@ -37,10 +37,16 @@ func (n *Node) startInstallation() {
 	transfer.IsInstalling = true
 	machine, restore := n.machine, transfer.Restore
 	repeatedBlocks := n.listExecutedBlocksAfter(restore.Sequence)
+	started, mayBeForked := n.getEpoch(), n.hasSupersededList() && !n.isReplacingState() && n.rebuild == nil
 	n.startJob(ExecutionLane, func() (func(), error) {
 		snapshot, err := machine.FinishRestore(restore)
 		if err != nil {
 			return nil, fmt.Errorf("install checkpoint %d: %w", restore.Sequence, err)
+		}
+		if mayBeForked {
+			if err := checkEpochInSnapshot(machine, started); err != nil {
+				return nil, err
+			}
 		}
 		pending, err := repeatExecution(machine, n.genesis.ClusterID, repeatedBlocks)
 		if err != nil {

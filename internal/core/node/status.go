@@ -79,6 +79,7 @@ func (n *Node) sendStatuses() {
 		n.outbox.RequireOldRecords() // Even if no block follows, so that a restart need not wait for a commit (O5).
 		n.measureDiskLatency()
 		n.maintainCheckpoints()
+		n.queryFork()
 		n.eraseUnusableKeys()
 	}
 	isForAll, dueMembers := reporter.isDue || requestedView != reporter.sentRequestedView, reporter.dueMembers

@@ -1,5 +1,7 @@
 package membership
 
+import "slices"
+
 // ComputeRetirementSize returns how many voters of both l and next must have left l so that it has no quorum any more:
 // not even of the voters that missed the change, those that it removes, and the Byzantine members that next tolerates.
 func (l *MemberList) ComputeRetirementSize(next *MemberList) int {
@@ -16,4 +18,16 @@ func (l *MemberList) ComputeHandOverSize(next *MemberList) int {
 		}
 	}
 	return min(l.ComputeRetirementSize(next), remainingCount-l.GetFaultCount())
+}
+
+// CountPossibleVoters returns how many voters of l could still vote under it while later is the cluster's list: those
+// in lagging, which have not left l, those that later has removed, and the Byzantine members that later tolerates.
+func (l *MemberList) CountPossibleVoters(lagging []int, later *MemberList) int {
+	count := later.GetFaultCount()
+	for _, member := range l.voters {
+		if slices.Contains(lagging, member) || !later.IsVoter(member) {
+			count++
+		}
+	}
+	return count
 }

@@ -124,10 +124,10 @@ func Run(ctx context.Context, settings *config.Replica, logger *slog.Logger) err
 
 // RunWith is Run with the caller's dependencies.
 func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger, dependencies Dependencies) error {
-	var mustReopen, mustVerifyState bool
+	var mustReopen, mustVerifyState, isForked bool
 	openNode := dependencies.OpenNode
 	dependencies.OpenNode = func(nodeConfig node.Config, now time.Time) (Node, error) {
-		nodeConfig.MustVerifyState = mustVerifyState
+		nodeConfig.MustVerifyState, nodeConfig.IsForked = mustVerifyState, isForked
 		return openNode(nodeConfig, now)
 	}
 	var previous *replica
@@ -142,10 +142,12 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 		previous = r
 		err = r.runOneNode(ctx, settings, dependencies)
 		mustReopen, mustVerifyState = node.MustReopen(err)
+		isForked = errors.Is(err, node.ErrForked)
 		if !mustReopen || !errors.Is(err, errNodeFailed) {
 			return err
 		}
-		logger.Warn("the replica opens its disk again", "rule", "C7", "is_state_damaged", mustVerifyState)
+		logger.Warn("the replica opens its disk again", "rule", "C7", "is_state_damaged", mustVerifyState,
+			"cause", err)
 		if !retry.SleepFor(ctx, reopenDelay) {
 			return nil
 		}

@@ -74,3 +74,28 @@ func TestC5WrongDirectoryAfterRestoreRequestsNoKeysWithoutQuorum(t *testing.T) {
 	require.Len(t, s.GetNotices(node.NoticeRecoveryStarted), 1)
 	require.Zero(t, commandCount)
 }
+
+// The command of a wrong directory outlasts that directory if no quorum can order it. The right disk then votes for
+// keys that it lacks.
+func TestC5EmptyDirectoryAfterRestoreCompletesNoVotingQuorum(t *testing.T) {
+	s, absentMember := restoreWithAbsentMember(t)
+	require.NoError(t, s.waitForConfirmations())
+	require.NoError(t, s.Converge())
+	for _, owner := range s.companies {
+		owner.issuerPosition = node.Position{} // As before the first report to the restored cluster's issuers.
+	}
+	recovering, empty := (absentMember+1)%4, (absentMember+2)%4
+	synchronizedCount := len(s.GetNotices(node.NoticeSynchronized))
+	dropMessages(s, func(packet Packet) bool {
+		isAllowed := packet.To == recovering && len(s.GetNotices(node.NoticeSynchronized)) == synchronizedCount+2
+		return !isAllowed && isMessageKind(packet, "snapshot_response")
+	})
+	observeMessages(s, func(packet Packet) {
+		require.Nil(t, packet.Message.GetOwnRequest(), "member %d asked for keys that no quorum could order", packet.From)
+	})
+	s.StartOnEmptyDirectories(recovering, empty)
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.True(t, s.GetStatus(recovering).IsRecovering)
+	require.NotZero(t, s.GetStatus(recovering).ExecutedSequence)
+	require.False(t, s.GetStatus(empty).IsRecovering)
+}

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -110,4 +111,64 @@ func TestC8WithdrawnCheckpointLeadsToAnEarlierOne(t *testing.T) {
 			require.NoError(t, s.RunUntil(10*time.Second, hasInstalled), "C8 violated")
 		})
 	}
+}
+
+// Members 0 and 2 state one checkpoint, and members 0 and 1 a later one. With the liars, q members have reached the
+// first, but members 3 and 4 can install neither.
+func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
+	const installer = 1
+	options := DefaultOptions(7)
+	options.Liars, options.CheckpointIntervalBlocks = []int{5, 6}, 1
+	s := startClusterWithOptions(t, options)
+	s.Kill(3)
+	s.Kill(4)
+	rotateKeys(t, s, 5)
+	skippedSequence := s.GetCommittedSequence() + 8
+	lastCommits := map[int]uint64{0: math.MaxUint64, installer: skippedSequence - 1, 2: skippedSequence}
+	dropMessages(s, func(packet Packet) bool {
+		isLateCommit := packet.Message.GetCommit().GetBallot().GetSequence() > lastCommits[packet.To]
+		return packet.From >= 5 && packet.To < 5 && (isLateCommit || isMessageKind(packet, "executed_answer", "log_response"))
+	})
+	rewriteStatuses(s, options.Liars, func(to int, status *wire.Status) {
+		status.LogStartSequence = status.ExecutedSequence + 1
+		status.Checkpoints = slices.DeleteFunc(status.Checkpoints, func(entry *wire.Checkpoint) bool {
+			return entry.Sequence == skippedSequence || (to == 2 && entry.Sequence > skippedSequence)
+		})
+	})
+	waitUntil(t, s, func() bool { return hasNotice(s, installer, node.NoticeSnapshotInstalled, "C2") })
+	require.NoError(t, s.RunFor(200*time.Millisecond))
+	require.Equal(t, skippedSequence, s.GetStatus(2).ExecutedSequence)
+	s.Kill(5)
+	s.Kill(6)
+	s.Start(3)
+	s.Start(4)
+	write := s.PutFromIdleClient(1)
+	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C2 violated")
+}
+
+func TestC8SourceThatSendsOtherBytesIsNotAskedAgain(t *testing.T) {
+	const liar, lagging = 0, 3
+	options := DefaultOptions(4)
+	options.Liars, options.MaxClockSkew = []int{liar}, 30*time.Second
+	s := startClusterWithOptions(t, options)
+	s.Kill(liar)
+	requireSavedPut(t, s, 0) // The primary is the last choice of a source.
+	s.Start(liar)
+	s.Kill(lagging)
+	rotateKeys(t, s, 1)
+	for s.GetStatus(liar).CheckpointSequence < 2*options.CheckpointIntervalBlocks {
+		requireSavedPut(t, s, 0)
+	}
+	dropMessages(s, func(packet Packet) bool {
+		return isMessageKind(packet, "log_response") || (packet.From == liar && isMessageKind(packet, "snapshot_response"))
+	})
+	rewriteStatuses(s, []int{0, 1, 2}, func(_ int, status *wire.Status) {
+		status.LogStartSequence = status.ExecutedSequence + 1
+	})
+	s.Start(lagging)
+	s.scheduleEvery(20*time.Millisecond, func() {
+		s.companies[lagging].machine.process.handleEvent(node.BytesArriving{Member: liar, ByteCount: 64 << 10})
+	})
+	hasInstalled := func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }
+	require.NoError(t, s.RunUntil(15*time.Second, hasInstalled), "C8 violated")
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
@@ -27,6 +28,7 @@ const (
 
 	exitUsage    = 2
 	exitNotFound = 3
+	exitConflict = 4
 	exitDenied   = 5
 )
 
@@ -122,11 +124,16 @@ func (c *cluster) addNewCompany(flags ...string) int {
 	require.NoError(c.t, err)
 	c.approveAddition(company.Index, flags...)
 	require.Equal(c.t, client.StandingCandidate, c.getGovernance().Members[company.Index].Standing)
+	c.enterCluster(company)
+	return company.Index
+}
+
+func (c *cluster) enterCluster(company *devcluster.Company) {
+	c.t.Helper()
 	c.RequireCommand(0, "company", "enter", "--dir", company.Directory, "--genesis", c.getPath(0, provisioning.GenesisFile), "--trust", c.Companies[0].TrustPath)
 	c.StartIssuers(company.Index)
 	c.StartReplicas(company.Index)
 	c.waitUntilVoting(company.Index)
-	return company.Index
 }
 
 func (c *cluster) waitUntilVoting(member int) {

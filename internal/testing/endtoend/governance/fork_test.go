@@ -1,0 +1,127 @@
+package governance_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
+	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+)
+
+func (c *cluster) stopCompanies(members ...int) {
+	c.KillReplicas(members...)
+	c.KillIssuers(members...)
+}
+
+func (c *cluster) startCompanies(members ...int) {
+	c.StartIssuers(members...)
+	c.StartReplicas(members...)
+}
+
+// saveImages copies the directories of running companies. Once they are stopped, swapImages exchanges
+// directories and copies.
+func (c *cluster) saveImages(members ...int) (swapImages func()) {
+	images := c.t.TempDir()
+	c.stopCompanies(members...)
+	for _, member := range members {
+		// Unlike os.CopyFS, this keeps the modes of the key files.
+		output, err := exec.CommandContext(c.t.Context(), "cp", "-a", c.Companies[member].Directory, images).CombinedOutput()
+		require.NoError(c.t, err, "%s", output)
+	}
+	c.startCompanies(members...)
+	return func() {
+		for _, member := range members {
+			company, spare := c.Companies[member], filepath.Join(images, "spare")
+			require.NoError(c.t, os.Rename(company.Directory, spare))
+			require.NoError(c.t, os.Rename(filepath.Join(images, company.Name), company.Directory))
+			require.NoError(c.t, os.Rename(spare, filepath.Join(images, company.Name)))
+		}
+	}
+}
+
+// Three rolled-back companies exceed f, so they can fork the log of two that have missed a change of the member list.
+func TestC9ReplicasOnForkRecover(t *testing.T) {
+	const key = "org6/default/password"
+	for name, testCase := range map[string]struct {
+		longerSide  string
+		hasShortLog bool
+	}{"short fork": {"cluster", false}, "long fork": {"fork", false}, "fork before the log": {"cluster", true}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, endtoend.Options{HasShortLog: testCase.hasShortLog})
+			putValues := func(side string, member int, key string) {
+				session, count := c.OpenSession(member), 1
+				if side == testCase.longerSide {
+					count = 100
+				}
+				for range count {
+					endtoend.PutValue(t, session, key, []byte(side))
+				}
+			}
+			saved := endtoend.PutValue(t, c.OpenSession(5), key, []byte("old"))
+			c.WaitUntilExecuted(saved.Receipt.Sequence, endtoend.AllMembers...)
+			c.stopCompanies(5, 6)
+			swapImages := c.saveImages(0, 1, 2)
+			candidate, err := c.AddCompany()
+			require.NoError(t, err)
+			c.approveAddition(candidate.Index)
+			putValues("cluster", 3, "org4/default/password")
+
+			c.stopCompanies(0, 1, 2, 3, 4)
+			swapImages()
+			c.startCompanies(0, 1, 2, 5, 6)
+			c.RequireCommand(5, "member", "rotate")
+			c.WaitForMembers("an epoch of the fork", []int{5, 6}, func(_ int, status client.MemberStatus) bool {
+				return status.Epoch > 0
+			})
+			putValues("fork", 5, key)
+
+			// The forked members return last, or the three would learn of their images' votes and distrust their keys (C3).
+			c.stopCompanies(0, 1, 2, 5, 6)
+			swapImages()
+			c.startCompanies(0, 1, 2, 3, 4)
+			c.WaitUntilServing(0, 1, 2, 3, 4)
+			c.startCompanies(5, 6)
+			c.WaitUntilServing(endtoend.AllMembers...)
+			c.stopCompanies(3, 4)
+			endtoend.RequireValue(t, c.OpenSession(5), key, []byte("old"))
+			endtoend.PutValue(t, c.OpenSession(5), key, []byte("new"))
+			for _, member := range []int{5, 6} {
+				movedPaths, err := filepath.Glob(c.getPath(member, "*/corrupt-*"))
+				require.NoError(t, err)
+				require.Len(t, movedPaths, 1, "member %d did not keep the fork's disk", member)
+			}
+		})
+	}
+}
+
+func TestM9RemovalGivesNoEarlierListItsQuorumBack(t *testing.T) {
+	c := startCluster(t, endtoend.Options{})
+	c.stopCompanies(4, 5)
+	company, err := c.AddCompany()
+	require.NoError(t, err)
+	for _, member := range []int{0, 1, 2, 3, 6} {
+		c.RequireCommand(member, "member", "add", c.getPath(company.Index, provisioning.DescriptionFile))
+	}
+	c.enterCluster(company)
+
+	// org5, org6, org7 and two Byzantine members would be five of the first seven.
+	require.Contains(t, c.requireExitStatus(exitConflict, 0, "member", "remove", "org7"), "[org5 org6]")
+	c.RequireCommand(0, "member", "remove", "org6")
+
+	// Two rotations prove that org5 has caught up, although it is down again.
+	c.startCompanies(4)
+	for generation := range uint64(2) {
+		c.WaitUntilServing(4)
+		c.RequireCommand(4, "member", "rotate")
+		c.WaitForMembers("new keys", []int{4}, func(_ int, status client.MemberStatus) bool {
+			return status.KeyGeneration > generation
+		})
+	}
+	c.stopCompanies(4)
+	c.RequireCommand(0, "member", "remove", "org7")
+}
