@@ -27,3 +27,6 @@ An addition followed by a removal does that (1430). `--replace` still does both 
 
 **A model tester broke this fix.** Seven voters add an eighth and then remove another, while two are down. Each hand-over meets its own bound, but the first one counted the member that the second removes.
 The log forked on real processes as before. The bound must hold for every earlier list, and not only for the previous one: see 1430, and 1431 for the recovery from a fork.
+
+**The simulator met that cost** with seed 11024476, after an unrelated change of the schedule: among four voters, a liar stayed in recovery, so the replacement of another member waited for good.
+The simulator now accepts a pending promotion if the correct voters that remain are too few, and still requires writes and reads. A time limit on the wait would only have postponed the fork.

@@ -36,7 +36,10 @@ func (s *Simulation) Converge() error {
 		return !slices.ContainsFunc(s.companies, func(owner *company) bool { return owner.clock.getOffset(s.now) != 0 })
 	})
 	// An addition takes a decision, a catch-up and a second barrier, one after the other.
-	s.requireGoal(s.now+3*s.getConvergenceTimeout(), "the member list change", func() bool { return !s.IsChangingMembers() })
+	changeLimit, isChangeDone := s.now+3*s.getConvergenceTimeout(), func() bool { return !s.IsChangingMembers() }
+	if !s.runUntil(changeLimit, isChangeDone) && !s.isPromotionUpToLiars() {
+		s.requireGoal(changeLimit, "the member list change", isChangeDone)
+	}
 	startTime := s.now
 	limit := startTime + s.getConvergenceTimeout()
 	if write := s.requireWriteAndRead(limit); s.failure == nil {
@@ -60,8 +63,10 @@ func (s *Simulation) Converge() error {
 // exposes a replica that follows the log but no longer votes.
 func (s *Simulation) requireFaultTolerance() {
 	s.tracef("STOPPING f MEMBERS")
-	// Every client and voter has the latest member list, so only its bound remains.
-	s.plannedLists = s.plannedLists[len(s.plannedLists)-1:]
+	// Every client and voter has the latest member list, so the bounds of the earlier ones end.
+	s.plannedLists = slices.DeleteFunc(s.plannedLists, func(members *membership.MemberList) bool {
+		return members.Version < s.ledger.getMembers(s.startedEpoch).Version
+	})
 	for _, member := range s.random.Perm(len(s.companies)) {
 		if owner := s.companies[member]; s.canBecomeFaulty(owner) {
 			owner.isStopped = true

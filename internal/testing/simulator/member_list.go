@@ -28,6 +28,20 @@ func (s *Simulation) IsChangingMembers() bool {
 	return s.ledger.getMembers(s.startedEpoch).Version < s.plannedLists[len(s.plannedLists)-1].Version
 }
 
+// isPromotionUpToLiars reports that only a candidate's promotion is missing, and that too few correct voters remain to
+// end the current list's quorum. The candidate must then wait for a Byzantine member (M9).
+func (s *Simulation) isPromotionUpToLiars() bool {
+	current, next := s.ledger.getLatestEpoch().MemberList, s.plannedLists[len(s.plannedLists)-1]
+	correctCount, isPromotion := 0, false
+	for _, member := range next.GetVoters() {
+		isPromotion = isPromotion || current.IsCandidate(member)
+		if current.IsVoter(member) && !s.companies[member].machine.isByzantine {
+			correctCount++
+		}
+	}
+	return isPromotion && next.Version == current.Version+1 && correctCount < current.ComputeRetirementSize(next)
+}
+
 func (s *Simulation) buildRemoval(member int) *wire.ClusterChange {
 	return &wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: s.companies[member].Name}}
 }
