@@ -49,3 +49,5 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [1527-watches-of-one-workload](1527-watches-of-one-workload.md) | One workload took all of an agent's watches (`soak-3`) |
 | [1528-memory-of-a-patch](1528-memory-of-a-patch.md) | One patch took 2.7 GiB (`soak-6`) |
 | [1529-logins-held-all-connections](1529-logins-held-all-connections.md) | Waiting logins held all of the agent's connections |
+| [1533-subscriptions-scan-all-scopes](1533-subscriptions-scan-all-scopes.md) | Idle subscriptions scan every scope (`soak-4`, open) |
+| [1534-events-dropped-by-any-denial](1534-events-dropped-by-any-denial.md) | Any denial of a key's metadata dropped its events |

@@ -51,3 +51,4 @@
 | [1524-denied-volume-dropped-login](1524-denied-volume-dropped-login.md) | One denied CSI volume dropped the pod's login (`followup-8`) |
 | [1525-volume-size](1525-volume-size.md) | The driver refused a CSI volume just below 4 MiB (`agent-7`) |
 | [1531-late-expiry](1531-late-expiry.md) | `sync` and `WatchSecret` kept an expired value behind other expiries (`soak-5`) |
+| [1535-comparison-with-change-log](1535-comparison-with-change-log.md) | Comparing delivery with the change log |

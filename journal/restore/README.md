@@ -62,3 +62,6 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1547-apply-deleted-an-operators-credential](1547-apply-deleted-an-operators-credential.md) | `restore apply` deleted an operator's credential |
 | [1548-namespaces-of-a-company-removed-after-the-source](1548-namespaces-of-a-company-removed-after-the-source.md) | A restore closes the namespaces of a company that was removed after the source |
 | [1549-going-back-lost-cutoffs](1549-going-back-lost-cutoffs.md) | Going back readmitted certificates that a cutoff had revoked |
+| [1453-recovery-marker](1453-recovery-marker.md) | Offline commands stopped at moved data from which the replica had recovered |
+| [1550-journals-that-missed-a-withdrawal](1550-journals-that-missed-a-withdrawal.md) | A journal that had missed a withdrawal counted as complete |
+| [1551-source-ahead-of-every-survivor](1551-source-ahead-of-every-survivor.md) | No survivor could check a source that was ahead of them all |

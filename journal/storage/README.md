@@ -28,3 +28,4 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [1450-mirrors-of-the-wal-and-keys](1450-mirrors-of-the-wal-and-keys.md) | Damage to the WAL, a key file or OWNER cost the whole disk |
 | [1451-retries-for-every-unreadable-value](1451-retries-for-every-unreadable-value.md) | The repair of an unreadable range took 0.8 s per value |
 | [1452-reopening-reset-counters-and-needed-the-issuer](1452-reopening-reset-counters-and-needed-the-issuer.md) | A reopening reset the damage counters, and needed the issuer |
+| [1454-read-errors-of-the-file-system](1454-read-errors-of-the-file-system.md) | Only EIO counted as damage |
