@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -35,8 +34,8 @@ func (s *Session) RewrapDataKeys(ctx context.Context, namespace string, recovery
 func (s *Session) RewrapDataKeysWithTimeout(ctx context.Context, namespace string, recoveryKey []byte, batchTimeout time.Duration) (versionCount uint64, err error) {
 	wrapper := &versionWrapper{session: s, namespace: namespace, isSelected: func(*wire.Recipient) bool { return true }, batchTimeout: batchTimeout}
 	if recoveryKey != nil {
-		if wrapper.recoveryKeys, err = envelope.DecodePrivateWrappingKeys(recoveryKey); err != nil {
-			return 0, fmt.Errorf("%w: recovery key: %w", ErrInvalid, err)
+		if wrapper.recoveryKeys, err = decodeRecoveryKeys(recoveryKey); err != nil {
+			return 0, err
 		}
 	}
 	return runWrites(ctx, func(ctx context.Context) (uint64, error) {

@@ -220,6 +220,12 @@ func isWrapUnusable(err error) bool {
 	return errors.Is(err, envelope.ErrInvalidWrap) || errors.Is(err, issuerapi.ErrNotFound)
 }
 
+// IsUndecryptable reports whether err says that the session cannot decrypt one value or data key, and is not an outage
+// that a retry may outlast.
+func IsUndecryptable(err error) bool {
+	return errors.Is(err, issuerapi.ErrDenied) || isWrapUnusable(err) || errors.Is(err, envelope.ErrInvalidCiphertext)
+}
+
 // getDataKeys returns one key for each name, and asks the issuer once for those not in the cache.
 func (s *Session) getDataKeys(ctx context.Context, names []issuerapi.DataKeyName) ([]envelope.DataKey, error) {
 	var commitments commitmentSet

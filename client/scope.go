@@ -13,7 +13,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
-	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -181,7 +180,7 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 		case result.Err == nil:
 			operations = append(operations,
 				NewChangeCondition(result.Key, result.ChangeSequence, result.ChangeIndex), buildEqualPut(result.GetResult))
-		case isWrapUnusable(result.Err) || errors.Is(result.Err, envelope.ErrInvalidCiphertext):
+		case IsUndecryptable(result.Err) && !errors.Is(result.Err, ErrDenied):
 			r.session.client.logger.Warn("the grant omits a value that cannot be decrypted", "error", result.Err)
 		default:
 			return result.Err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -242,23 +243,31 @@ Without it, it restores the access of a grantee that lost its own. It can be rep
 		Example: "  heptad company rewrap --recovery-key /mnt/offline/recovery-wrapping-key.pem\n  heptad company rewrap org1/shared",
 	}
 	recoveryPath := command.Flags().String("recovery-key", "", "open the data keys with the recovery keys in `FILE` and in NAME-*.pem beside it, instead of the issuer")
-	return newClientCommand(command, func(call *invocation) (err error) {
-		var recoveryKey []byte
-		if *recoveryPath == standardInputName {
-			recoveryKey, err = call.readInput(*recoveryPath, maxKeyFileBytes)
-		} else if *recoveryPath != "" {
-			recoveryKey, err = config.ReadKeyFiles(*recoveryPath)
-		}
-		if err == nil && keyfile.IsEncrypted(recoveryKey) {
-			recoveryKey, _, err = provisioning.GetKeyDecrypter().DecryptKeys(*recoveryPath, recoveryKey)
-		}
+	return newClientCommand(command, func(call *invocation) error {
+		recoveryKey, err := call.readRecoveryKey(*recoveryPath)
 		if err != nil {
-			return classifyProvisioningError(err)
+			return err
 		}
 		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
 			return rewrapNamespaces(ctx, session, call, recoveryKey)
 		})
 	})
+}
+
+// readRecoveryKey returns the decrypted keys of a --recovery-key flag, or nil if path is empty.
+func (i *invocation) readRecoveryKey(path string) (recoveryKey []byte, err error) {
+	if path == standardInputName {
+		recoveryKey, err = i.readInput(path, maxKeyFileBytes)
+	} else if path != "" {
+		recoveryKey, err = config.ReadKeyFiles(path)
+	}
+	if err == nil && keyfile.IsEncrypted(recoveryKey) {
+		recoveryKey, _, err = provisioning.GetKeyDecrypter().DecryptKeys(path, recoveryKey)
+	}
+	if err != nil {
+		return nil, classifyProvisioningError(err)
+	}
+	return recoveryKey, nil
 }
 
 // listRewrappedScopes returns the scopes in arguments. Without any, these are the session's company's, and those of
@@ -315,6 +324,11 @@ func rewrapNamespaces(ctx context.Context, session *client.Session, call *invoca
 		versionCount, err := session.RewrapDataKeysWithTimeout(call.command.Context(), namespace, recoveryKey, call.timeout)
 		if cause := getCause(err); errors.Is(cause, client.ErrNoQuorum) || errors.Is(cause, client.ErrOutcomeUnknown) {
 			return err
+		}
+		isOfRemovedCompany := len(call.arguments) == 0 && !strings.HasPrefix(namespace, session.GetCompany()+"/")
+		if isOfRemovedCompany && client.IsUndecryptable(err) { // This company is one of those that need the repair.
+			fmt.Fprintf(call.command.ErrOrStderr(), "Another grantee must rewrap %v\n", err)
+			err = nil
 		}
 		record.DataKeyCount, errs = record.DataKeyCount+versionCount, append(errs, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/backup"
 	"github.com/rivenmoor/heptad/internal/cli/importexport"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 )
 
 const revertHelp = `A PREFIX without a trailing slash also selects the key of that name. A key that already has its value is
@@ -57,8 +58,15 @@ settings and custom metadata. It needs an operator of the keys' company, and no 
 	var backupPath string
 	addRequiredFlag(command, &backupPath, "from-backup", "a `FILE` from heptad backup create")
 	trustPath := command.Flags().String("backup-trust", "", "the trust `FILE` of the backup, if the cluster was restored since")
+	recoveryPath := command.Flags().String("recovery-key", "",
+		"open the data keys that the issuer cannot with the recovery keys in `FILE` and in NAME-*.pem beside it")
 	options := addRevertFlags(command)
+	options.skipHint = "The output gives each reason. After the loss of a wrapping key, pass --recovery-key."
 	return newClientCommand(command, func(call *invocation) error {
+		recoveryKey, err := call.readRecoveryKey(*recoveryPath)
+		if err != nil {
+			return err
+		}
 		file, err := openCertifiedBackup(backupPath, call.configPath, *trustPath)
 		if err != nil {
 			return err
@@ -68,7 +76,12 @@ settings and custom metadata. It needs an operator of the keys' company, and no 
 		fmt.Fprintf(command.ErrOrStderr(), "The backup is from %s, with the state digest %s\n",
 			formatLogTime(file.Time), file.StateDigest)
 		return options.runRevert(call, func(importer *importexport.Importer, revert importexport.Revert) error {
-			return importer.RestoreBackup(command.Context(), revert, file.GetReader())
+			revert.RecoveryKey = recoveryKey
+			err := importer.RestoreBackup(command.Context(), revert, file.GetReader())
+			if errors.Is(err, envelope.ErrInvalidWrap) && recoveryKey == nil {
+				return addHint(err, "Pass your company's recovery key as --recovery-key.")
+			}
+			return err
 		})
 	})
 }

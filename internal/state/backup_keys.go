@@ -50,10 +50,14 @@ func ReadStoredKeys(source mvcc.Reader, namePrefix string, isSelected func(name 
 	return keys, records.err
 }
 
-// ReadStoredDataKey returns a data key in source, with its wraps to the issuer of company.
+// ReadStoredDataKey returns a data key in source, with its wraps to the issuer of company and to its recovery key.
 func ReadStoredDataKey(source mvcc.Reader, scope string, version uint64, company string) (*wire.WrappedDataKey, error) {
-	records, record := &recordReader{rules: rules.Current, source: source}, &wire.WrapsRecord{}
-	dataKey := records.loadDataKey(scope, version)
-	records.loadRecord(buildWrapsKey(scope, version, company, false), record)
-	return &wire.WrappedDataKey{DataKey: dataKey, Wraps: record.Wraps}, records.err
+	records := &recordReader{rules: rules.Current, source: source}
+	wrapped := &wire.WrappedDataKey{DataKey: records.loadDataKey(scope, version)}
+	for _, isRecovery := range []bool{false, true} {
+		record := &wire.WrapsRecord{}
+		records.loadRecord(buildWrapsKey(scope, version, company, isRecovery), record)
+		wrapped.Wraps = append(wrapped.Wraps, record.Wraps...)
+	}
+	return wrapped, records.err
 }

@@ -2,6 +2,7 @@ package importexport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -42,7 +44,7 @@ func (i *Importer) RestoreBackup(ctx context.Context, revert Revert, source mvcc
 			return revert.planAbsence(current), nil
 		}
 		change, err := stored.planValue(current)
-		if err != nil || change.Action == ActionKeep {
+		if err != nil || change.Action == ActionKeep || change.Action == ActionSkip {
 			return change, err
 		}
 		return i.addPurgedMetadata(ctx, current.Key, stored.record, change)
@@ -69,18 +71,22 @@ func (i *Importer) readBackupKeys(ctx context.Context, revert Revert, source mvc
 		name := issuerapi.DataKeyName{Namespace: scope, Version: version.DataKeyVersion}
 		if openers[name] == nil {
 			openers[name] = sync.OnceValues(func() (client.DecryptFunc, error) {
-				return i.openDataKey(ctx, source, name, parsed.Company)
+				return i.openDataKey(ctx, source, name, parsed.Company, revert.RecoveryKey)
 			})
 		}
 		keys[stored.Name] = backupKey{record: stored.Record, openDataKey: openers[name]}
 	}
-	// A caller that cannot decrypt the backup must not delete new keys either.
-	_, err = keys[storedKeys[0].Name].openDataKey()
+	// A caller that cannot decrypt any of the backup must not delete new keys either.
+	for _, stored := range storedKeys {
+		if _, err = keys[stored.Name].openDataKey(); !errors.Is(err, envelope.ErrInvalidWrap) {
+			break
+		}
+	}
 	return keys, err
 }
 
 func (i *Importer) openDataKey(
-	ctx context.Context, source mvcc.Reader, name issuerapi.DataKeyName, company string,
+	ctx context.Context, source mvcc.Reader, name issuerapi.DataKeyName, company string, recoveryKey []byte,
 ) (client.DecryptFunc, error) {
 	wrapped, err := state.ReadStoredDataKey(source, name.Namespace, name.Version, company)
 	if err != nil {
@@ -88,10 +94,14 @@ func (i *Importer) openDataKey(
 	}
 	stored := client.BackupDataKey{Scope: name.Namespace, Version: name.Version, Commitment: wrapped.DataKey.Commitment}
 	for _, wrap := range wrapped.Wraps {
-		stored.Wraps = append(stored.Wraps, wrap.Ciphertext)
+		if wrap.IsRecovery {
+			stored.RecoveryWraps = append(stored.RecoveryWraps, wrap.Ciphertext)
+		} else {
+			stored.Wraps = append(stored.Wraps, wrap.Ciphertext)
+		}
 	}
 	return sendRequest(ctx, i, func(ctx context.Context) (client.DecryptFunc, error) {
-		return i.Session.OpenBackupDataKey(ctx, stored)
+		return i.Session.OpenBackupDataKeyWithRecoveryKey(ctx, stored, recoveryKey)
 	})
 }
 
@@ -109,6 +119,9 @@ func (k backupKey) planValue(current client.GetResult) (keyChange, error) {
 	decrypt, err := k.openDataKey()
 	if err == nil {
 		earlier.Value, err = decrypt(current.Key, k.record.Current.Ciphertext)
+	}
+	if client.IsUndecryptable(err) && !errors.Is(err, client.ErrDenied) {
+		return planSkip("%w", err), nil
 	}
 	if err != nil {
 		return keyChange{}, fmt.Errorf("%s: %w", current.Key, err)

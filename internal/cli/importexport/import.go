@@ -158,7 +158,7 @@ func (i *Importer) commitBatch(ctx context.Context, entries []secretfile.Entry) 
 			continue
 		}
 		outcomes[index] = Outcome{Key: current.Key, Action: ActionUpdate, VersionCount: 1}
-		if current.Err != nil {
+		if !hasValue(current) {
 			outcomes[index].Action = ActionCreate
 		}
 		operations = append(operations, client.NewPut(current.Key, entries[index].Value).WithExpectedVersion(current.CurrentVersion))

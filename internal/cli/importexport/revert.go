@@ -24,6 +24,8 @@ type Revert struct {
 	Name string
 	// DeletesNewKeys soft-deletes the keys that had no value in the earlier state. Otherwise they are kept.
 	DeletesNewKeys bool
+	// RecoveryKey, unless it is nil, opens a backup's data keys that the issuer cannot.
+	RecoveryKey []byte
 }
 
 func (r Revert) selectsKey(key string) bool {
@@ -46,10 +48,9 @@ type changePlanner func(ctx context.Context, current client.GetResult) (keyChang
 
 // planPut returns the change that makes the value and the expiry of earlier current.
 func planPut(current client.GetResult, earlier client.Secret) keyChange {
-	hasValue := current.Err == nil
 	hasSameExpiry := current.DeletionTime.Equal(earlier.DeletionTime) &&
 		current.ExplicitExpiry.Equal(earlier.ExplicitExpiry)
-	if hasValue && hasSameExpiry && bytes.Equal(current.Value, earlier.Value) {
+	if current.Err == nil && hasSameExpiry && bytes.Equal(current.Value, earlier.Value) {
 		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}
 	}
 	put := client.NewCopy(current.Key, earlier)
@@ -58,7 +59,7 @@ func planPut(current client.GetResult, earlier client.Secret) keyChange {
 		operations: []client.Operation{put.WithExpectedVersion(current.CurrentVersion)}, // The key may have cas_required.
 		byteCount:  len(earlier.Value),
 	}
-	if hasValue {
+	if hasValue(current) {
 		change.Action = ActionUpdate
 	}
 	return change
@@ -72,7 +73,7 @@ func planExpired(expiryTime time.Time) keyChange {
 // planAbsence returns the change of a key that had no value in the earlier state.
 func (r Revert) planAbsence(current client.GetResult) keyChange {
 	switch {
-	case current.Err != nil:
+	case !hasValue(current):
 		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}
 	case r.DeletesNewKeys:
 		return keyChange{Outcome: Outcome{Action: ActionDelete}, operations: []client.Operation{client.NewDelete(current.Key)}}

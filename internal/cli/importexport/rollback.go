@@ -37,7 +37,7 @@ func planKeep(format string, arguments ...any) keyChange {
 }
 
 func (r rollback) planChange(ctx context.Context, current client.GetResult) (change keyChange, err error) {
-	if current.CurrentVersion == 0 || (current.Err == nil && !current.CreatedAt.After(r.targetTime)) {
+	if current.CurrentVersion == 0 || (hasValue(current) && !current.CreatedAt.After(r.targetTime)) {
 		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}, nil
 	}
 	metadata, err := r.importer.readMetadata(ctx, current.Key)
@@ -80,6 +80,11 @@ func (r rollback) planVersion(
 	case version.IsDestroyed:
 		return planSkip("version %d is destroyed", version.Version), nil
 	case version.IsDeleted: // Its value cannot be read before the undelete.
+		if _, err := sendRequest(ctx, r.importer, func(ctx context.Context) (struct{}, error) {
+			return struct{}{}, r.importer.Session.CheckVersionAccess(ctx, current.Key, version.Version)
+		}); err != nil {
+			return planUnreadable(version.Version, err)
+		}
 		undelete := client.NewUndelete(current.Key, version.Version)
 		if hasExplicitExpiry := !expiryTime.IsZero() && !version.HasDefaultExpiry; !hasExplicitExpiry {
 			undelete = undelete.WithDefaultExpiry(expiryTime) // The key's present setting must not apply.
@@ -89,7 +94,7 @@ func (r rollback) planVersion(
 			operations:    []client.Operation{undelete},
 			isPreparation: version.Version != current.CurrentVersion,
 		}
-		if current.Err != nil {
+		if !hasValue(current) {
 			change.Action = ActionCreate
 		}
 		if change.isPreparation {
@@ -100,9 +105,21 @@ func (r rollback) planVersion(
 	earlier, err := sendRequest(ctx, r.importer, func(ctx context.Context) (client.Secret, error) {
 		return r.importer.Session.GetVersion(ctx, current.Key, version.Version)
 	})
-	if errors.Is(err, client.ErrDenied) {
-		return planSkip("your grants do not cover version %d; one from before a prefix's first grant needs a grant on "+
-			"the namespace", version.Version), nil
+	if err != nil {
+		return planUnreadable(version.Version, err)
 	}
-	return planPut(current, earlier), err
+	return planPut(current, earlier), nil
+}
+
+// planUnreadable skips a key if err, from a read of version, concerns that version alone.
+func planUnreadable(version uint64, err error) (keyChange, error) {
+	switch {
+	case errors.Is(err, client.ErrDenied):
+		return planSkip("your grants do not cover version %d; one from before a prefix's first grant needs a grant on "+
+			"the namespace", version), nil
+	case client.IsUndecryptable(err):
+		return planSkip("version %d cannot be decrypted: %w", version, err), nil
+	default:
+		return keyChange{}, err
+	}
 }

@@ -88,12 +88,15 @@ func (i *Importer) readBatch(ctx context.Context, keys []string) ([]client.GetRe
 		results = append(results, part...)
 	}
 	for _, result := range results {
-		if result.Err != nil && !errors.Is(result.Err, client.ErrNotFound) {
+		if result.Err != nil && hasValue(result) && !client.IsUndecryptable(result.Err) {
 			return nil, result.Err
 		}
 	}
 	return results, nil
 }
+
+// hasValue takes a result of readBatch. It also holds for a value that the session cannot decrypt.
+func hasValue(current client.GetResult) bool { return !errors.Is(current.Err, client.ErrNotFound) }
 
 // ReadSnapshot is Session.ReadSnapshot, whose values it also returns as entries in byte order.
 func (s Store) ReadSnapshot(ctx context.Context, fromSequence uint64) (client.Snapshot, []secretfile.Entry, error) {

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // grantPrefixAfterDelete grants prefix to org2 after a delete there, and returns a time before that delete.
@@ -26,5 +25,13 @@ func (f *fixture) testRollbackUndeletesNoUnreadableVersion(t *testing.T) {
 	targetTime := f.grantPrefixAfterDelete(t, prefix).Format(time.RFC3339Nano)
 	result := f.RunCommand(1, "kv", "rollback", prefix, "--at", targetTime, timeoutFlag)
 	version := f.getMetadata(t, prefix+"deleted").Versions[0]
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, version.IsDeleted, "%+v", result) })
+	require.True(t, version.IsDeleted, "%+v", result)
+	require.Equal(t, 1, result.ExitStatus, result.Stderr)
+
+	// A current value that the grantee cannot decrypt stops no other key's rollback.
+	f.RequireCommand(1, "kv", "undelete", prefix+"deleted", timeoutFlag)
+	correct := f.getMetadata(t, prefix+"PASSWORD").Versions[1]
+	f.requireSuccess(t, "kv", "put", prefix+"PASSWORD", "mistake")
+	f.RequireCommand(1, "kv", "rollback", prefix, "--at", correct.CreatedAt.Format(time.RFC3339Nano), timeoutFlag)
+	endtoend.RequireValue(t, f.session, prefix+"PASSWORD", []byte("value"))
 }
