@@ -22,6 +22,9 @@ type AccessChange struct {
 	// CreateNamespaces may name existing ones.
 	CreateNamespaces []string
 	SetGrants        []ScopedGrant
+	// CompleteGrants, a result of FindIncompleteGrants, stay as they are. Their grantees get the values and data keys
+	// that they lack.
+	CompleteGrants []ScopedGrant
 	// RemoveGrants needs only scopes and grantees, and may name absent grants.
 	RemoveGrants []ScopedGrant
 	// BatchTimeout, if not 0, bounds each batch of the change.
@@ -74,10 +77,11 @@ func (s *Session) changeAccess(ctx context.Context, change AccessChange) error {
 	if _, err := s.writeAccessBatches(ctx, grants, change.BatchTimeout); err != nil {
 		return err
 	}
-	// A company without a usable wrapping key must not prevent the removals.
+	// Neither a company without a usable wrapping key, nor a value that cannot be copied, must prevent the removals.
 	wrapErr := s.completeRecipients(ctx, companiesByScope, change.BatchTimeout)
+	completionErr := s.completeGrants(ctx, change.CompleteGrants, change.BatchTimeout)
 	_, err := s.writeAccessBatches(ctx, removals, change.BatchTimeout)
-	return errors.Join(wrapErr, err)
+	return errors.Join(wrapErr, completionErr, err)
 }
 
 // sortByScope returns a copy in which the changes of a scope are consecutive, so that execution saves it once.

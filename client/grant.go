@@ -93,7 +93,7 @@ type ScopedGrant struct {
 	Scope string `json:"scope"`
 	Grant
 	// IsIncomplete, in a result of ListGrants, reports that the grant was interrupted before its grantee's company had all
-	// data keys. Repeat it.
+	// data keys. Repeat it. FindIncompleteGrants finds further gaps.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 }
 

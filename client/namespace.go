@@ -65,8 +65,9 @@ func (s *Session) BlockIdentity(ctx context.Context, namespace, id string) (Writ
 	if err := s.client.trust.checkNamespaceAndPrincipal(namespace, id); err != nil {
 		return WriteResult{}, err
 	}
-	if isPrefixOfGroups(id) {
-		return WriteResult{}, fmt.Errorf("%w: %s is a prefix of groups, expected one group", ErrInvalid, id)
+	if coversGroups(id) {
+		return WriteResult{}, fmt.Errorf("%w: %s is a prefix of groups, expected one group, a whole company, or the "+
+			"prefix heptad/operator/", ErrInvalid, id)
 	}
 	block := &wire.SetBlock{Namespace: namespace, Principal: id, IsBlocked: true}
 	return s.writeOperations(ctx, namespace, &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: block}})

@@ -66,15 +66,13 @@ func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[s
 		ctx, cancel := applyOptionalTimeout(ctx, batchTimeout)
 		defer cancel()
 		return connpool.NewRetryGate().RunRequest(ctx, 0, ErrRateLimited, func() error {
-			for inner, err := range s.ListScopes(ctx, scope) {
-				if err != nil {
-					return fmt.Errorf("list the scopes: %w", err)
-				}
-				mutex.Lock()
+			scopes, err := s.collectScopes(ctx, scope)
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, inner := range scopes {
 				inherited[inner] = append(inherited[inner], companies...)
-				mutex.Unlock()
 			}
-			return nil
+			return err
 		})
 	})
 	// A scope's recipient must stay incomplete until the scopes inside it have their wraps.
@@ -92,6 +90,17 @@ func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[s
 	return nil
 }
 
+// collectScopes returns all results of ListScopes.
+func (s *Session) collectScopes(ctx context.Context, scope string) (scopes []string, err error) {
+	for inner, err := range s.ListScopes(ctx, scope) {
+		if err != nil {
+			return nil, fmt.Errorf("list the scopes: %w", err)
+		}
+		scopes = append(scopes, inner)
+	}
+	return scopes, nil
+}
+
 // groupInnermostFirst puts each scope in a later group than all scopes inside it.
 func groupInnermostFirst(scopes iter.Seq[string]) (groups [wire.MaxScopeDepth + 2][]string) {
 	for scope := range scopes {
@@ -105,9 +114,21 @@ func groupInnermostFirst(scopes iter.Seq[string]) (groups [wire.MaxScopeDepth + 
 	return groups
 }
 
+// saveMissingWraps compares the stored wraps of companies with those to their present keys. A namespace's record shows
+// that a company has become a recipient again, so there it skips the others that have every wrap. An inner scope's
+// record does not show that, and the company's wraps from its earlier time may be to a lost key.
 func (s *Session) saveMissingWraps(ctx context.Context, scope string, companies []string, batchTimeout time.Duration) error {
+	if !isInnerScope(scope) {
+		var err error
+		if companies, err = s.newGapFinder(batchTimeout).listUnwrappedCompanies(ctx, scope, companies); err != nil {
+			return err
+		}
+	}
+	if len(companies) == 0 {
+		return nil
+	}
 	wrapper := &versionWrapper{session: s, namespace: scope, isGrant: true, batchTimeout: batchTimeout, isSelected: func(recipient *wire.Recipient) bool {
-		return recipient.IsIncomplete && slices.Contains(companies, recipient.Company)
+		return recipient.Company != s.company && slices.Contains(companies, recipient.Company)
 	}}
 	if err := wrapper.saveWraps(ctx); err != nil {
 		return fmt.Errorf("%s: %w", scope, err)

@@ -65,14 +65,29 @@ func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeo
 }
 
 // reencryptUndeleted follows a saved transaction. A value that was deleted when its scope was created is still under an
-// outer data key. A failure leaves it so, which only the scope's grantees notice.
+// outer data key. A failure leaves it so until an undelete or grant is repeated, and FindIncompleteGrants reports it.
 func (s *Session) reencryptUndeleted(ctx context.Context, steps []*wire.Operation, results []*wire.OperationResult) {
 	keysByScope := map[string][]string{}
-	for index, result := range results[:min(len(results), len(steps))] {
-		if key := steps[index].GetUndelete().GetKey(); result.PendingScopeLength != 0 {
-			scope := operation.GetDataKeyScope(key, "", result.PendingScopeLength)
+	addKey := func(key string, scopeLength uint32) {
+		if scopeLength != 0 {
+			scope := operation.GetDataKeyScope(key, "", scopeLength)
 			keysByScope[scope] = append(keysByScope[scope], key)
 		}
+	}
+	var unchangedKeys []string
+	for index, result := range results[:min(len(results), len(steps))] {
+		if key := steps[index].GetUndelete().GetKey(); key != "" && result.IsUnchanged {
+			unchangedKeys = append(unchangedKeys, key) // Its result names no scope.
+		} else {
+			addKey(key, result.PendingScopeLength)
+		}
+	}
+	scopeLengths, err := s.readScopeLengths(ctx, unchangedKeys)
+	if err != nil {
+		s.client.logger.Warn("cannot check whether the grantees of its scope can read an undeleted value", "error", err)
+	}
+	for index, scopeLength := range scopeLengths {
+		addKey(unchangedKeys[index], scopeLength)
 	}
 	for scope, keys := range keysByScope {
 		slices.Sort(keys)
@@ -82,6 +97,27 @@ func (s *Session) reencryptUndeleted(ctx context.Context, steps []*wire.Operatio
 				"scope", scope, "error", err)
 		}
 	}
+}
+
+// readScopeLengths returns wire.VersionMetadata.ScopeLength for the innermost scope of each of keys.
+func (s *Session) readScopeLengths(ctx context.Context, keys []string) ([]uint32, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	queries := make([]*wire.Query, len(keys))
+	for index, key := range keys {
+		queries[index] = buildDataKeyStatusQuery("")
+		queries[index].GetDataKeyStatus().Key = key
+	}
+	answers, err := s.replicas.ReadAll(ctx, queries)
+	if err != nil {
+		return nil, convertReadError(err, keys[0])
+	}
+	scopeLengths := make([]uint32, len(answers))
+	for index, answer := range answers {
+		scopeLengths[index] = answer.Result.GetScopeLength()
+	}
+	return scopeLengths, nil
 }
 
 // runForScopes calls run concurrently, and returns the first error.
@@ -102,6 +138,8 @@ type reencryption struct {
 	retries      connpool.RetryGate
 	// isDryRun only checks that each of those keys has room for another version.
 	isDryRun bool
+	// failsAtFirstCopy saves nothing, and returns errValuePredatesGrant if there is a value to save.
+	failsAtFirstCopy bool
 }
 
 func (r *reencryption) saveValues(ctx context.Context) error {
@@ -177,6 +215,8 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 	var operations []Operation
 	for _, result := range results {
 		switch {
+		case result.Err == nil && r.failsAtFirstCopy:
+			return errValuePredatesGrant
 		case result.Err == nil:
 			operations = append(operations,
 				NewChangeCondition(result.Key, result.ChangeSequence, result.ChangeIndex), buildEqualPut(result.GetResult))

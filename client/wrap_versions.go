@@ -111,7 +111,8 @@ func (w *versionWrapper) saveBatch(ctx context.Context) error {
 		} else if err := w.session.confirmOwnKey(ctx, w.namespace, recipient); err != nil {
 			return err
 		}
-		if recipient.IsIncomplete && len(wraps) > 0 && (w.isGrant || w.session.isOwnerOperator(w.namespace)) {
+		isResumed := recipient.IsIncomplete && w.session.isOwnerOperator(w.namespace)
+		if len(wraps) > 0 && (w.isGrant || isResumed) {
 			if wraps, err = w.removeSavedWraps(ctx, recipient.Company, wraps); err != nil {
 				return err
 			}

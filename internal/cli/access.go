@@ -34,7 +34,7 @@ func newAccessGroupCommand() *cobra.Command {
 			Use:   "apply FILE|-",
 			Short: "Create the namespaces and set the grants of a file",
 			Long: "Validate FILE, print the plan, and apply it. An invalid file changes nothing, and a second run has no effect.\n" +
-				"--timeout applies to the comparison and to each batch of changes." + accessFileHelp,
+				"--timeout applies to the comparison and to each batch of checks and changes." + accessFileHelp,
 			Example: "  heptad access apply access.toml\n  heptad access apply access.toml --prune",
 		}),
 		newPlanCommand(reportDifference, &cobra.Command{
@@ -58,7 +58,7 @@ func newPlanCommand(usePlan planAction, command *cobra.Command) *cobra.Command {
 			return err
 		}
 		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
-			plan, err := buildAccessPlan(ctx, session, call.arguments[0], content, *removesOmitted)
+			plan, err := buildAccessPlan(ctx, session, call, content, *removesOmitted)
 			if err != nil {
 				return err
 			}
@@ -72,9 +72,10 @@ func listCompanies(session *client.Session) accessfile.Companies {
 }
 
 func buildAccessPlan(
-	ctx context.Context, session *client.Session, path string, content []byte, removesOmitted bool,
+	ctx context.Context, session *client.Session, call *invocation, content []byte, removesOmitted bool,
 ) (*accessfile.Plan, error) {
 	const hint = "Nothing was changed. Correct the file; `heptad access apply --help` shows its form."
+	path := call.arguments[0]
 	file, err := accessfile.Parse(content, session.GetCompany(), listCompanies(session))
 	if err != nil {
 		return nil, addHint(newUsageError("%s: %w", path, err), hint)
@@ -84,6 +85,9 @@ func buildAccessPlan(
 	}
 	current, err := file.ReadCurrent(ctx, session)
 	if err != nil {
+		return nil, err
+	}
+	if err := file.MarkIncompleteGrants(call.command.Context(), session, current, call.timeout); err != nil {
 		return nil, err
 	}
 	plan, err := file.BuildPlan(current, removesOmitted, time.Now())
@@ -137,7 +141,7 @@ func printPlan(session *client.Session, call *invocation, plan *accessfile.Plan)
 	for _, change := range plan.ChangedGrants {
 		addLines("~", " (was "+describePermission(change.Previous)+")", change.ScopedGrant)
 	}
-	addLines("~", " (was interrupted)", plan.IncompleteGrants...)
+	addLines("~", " (the grantee cannot decrypt some values)", plan.IncompleteGrants...)
 	addLines("-", "", plan.RemovedGrants...)
 	addLines("#", " (has expired)", plan.ExpiredGrants...)
 	if len(plan.KeptGrants) > 0 {

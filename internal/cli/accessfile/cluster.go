@@ -58,6 +58,25 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 	return access, nil
 }
 
+// MarkIncompleteGrants sets IsIncomplete in those grants of current that the file has, and whose grantees cannot
+// decrypt every value that they may read. batchTimeout, if not 0, bounds each batch of reads.
+func (f *File) MarkIncompleteGrants(
+	ctx context.Context, session *client.Session, current Access, batchTimeout time.Duration,
+) error {
+	var grants []client.ScopedGrant
+	indexes := map[grantID]int{}
+	for index, grant := range current.Grants {
+		if _, isInFile := f.grantLines[getGrantID(grant)]; isInFile {
+			grants, indexes[getGrantID(grant)] = append(grants, grant), index
+		}
+	}
+	incomplete, err := session.FindIncompleteGrants(ctx, grants, batchTimeout)
+	for _, grant := range incomplete {
+		current.Grants[indexes[getGrantID(grant)]].IsIncomplete = true
+	}
+	return err
+}
+
 func requireAdministrator(ctx context.Context, session *client.Session, namespace string) error {
 	permissions, err := session.GetPermissions(ctx, namespace)
 	if err == nil && permissions&client.PermissionAdmin == 0 {
@@ -78,7 +97,7 @@ func (p *Plan) CheckPermissions(ctx context.Context, session *client.Session, ti
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	grants, isChecked := slices.Concat(p.AddedGrants, p.RemovedGrants), map[string]bool{}
+	grants, isChecked := slices.Concat(p.AddedGrants, p.IncompleteGrants, p.RemovedGrants), map[string]bool{}
 	for _, change := range p.ChangedGrants {
 		grants = append(grants, change.ScopedGrant, client.ScopedGrant{Scope: change.Scope, Grant: change.Previous})
 	}

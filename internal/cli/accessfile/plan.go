@@ -16,7 +16,7 @@ type Plan struct {
 	AddedGrants       []client.ScopedGrant `json:"added_grants,omitempty"`
 	ChangedGrants     []GrantChange        `json:"changed_grants,omitempty"`
 	RemovedGrants     []client.ScopedGrant `json:"removed_grants,omitempty"`
-	// IncompleteGrants match the file, but an interruption has left their grantees without some data keys.
+	// IncompleteGrants match the file, but their grantees cannot decrypt every value that they may read.
 	IncompleteGrants []client.ScopedGrant `json:"incomplete_grants,omitempty"`
 	// KeptGrants are those in the cluster that the file omits and the plan does not remove.
 	KeptGrants []client.ScopedGrant `json:"kept_grants,omitempty"`
@@ -105,7 +105,7 @@ func (p *Plan) CountChanges() int {
 // BuildChange returns the plan as an argument of client.Session.ChangeAccess.
 func (p *Plan) BuildChange(batchTimeout time.Duration) client.AccessChange {
 	change := client.AccessChange{CreateNamespaces: p.CreatedNamespaces, RemoveGrants: p.RemovedGrants, BatchTimeout: batchTimeout}
-	change.SetGrants = slices.Concat(p.AddedGrants, p.IncompleteGrants)
+	change.SetGrants, change.CompleteGrants = slices.Clone(p.AddedGrants), p.IncompleteGrants
 	for _, changed := range p.ChangedGrants {
 		change.SetGrants = append(change.SetGrants, changed.ScopedGrant)
 	}

@@ -1,0 +1,189 @@
+package client_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/accessfile"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// buildOwnPlan is `access diff` of the output of `access export`.
+func (c *testCluster) buildOwnPlan(session *client.Session) *accessfile.Plan {
+	current, err := accessfile.ReadCompany(c.ctx, session)
+	require.NoError(c.t, err)
+	content, err := accessfile.Encode(current, accessfile.ListCompanies(c.trust))
+	require.NoError(c.t, err)
+	file, err := accessfile.Parse(content, "org1", accessfile.ListCompanies(c.trust))
+	require.NoError(c.t, err)
+	require.NoError(c.t, file.MarkIncompleteGrants(c.ctx, session, current, testTimeout))
+	plan, err := file.BuildPlan(current, false, time.Now())
+	require.NoError(c.t, err)
+	return plan
+}
+
+// requireRepairedGap requires that a plan reports only the grant to grantee, and that applying it leaves no gap.
+func (c *testCluster) requireRepairedGap(owner *client.Session, grantee string) {
+	c.t.Helper()
+	plan := c.buildOwnPlan(owner)
+	require.Len(c.t, plan.IncompleteGrants, 1)
+	require.Equal(c.t, grantee, plan.IncompleteGrants[0].Grantee)
+	require.NoError(c.t, owner.ChangeAccess(c.ctx, plan.BuildChange(0)))
+	require.Zero(c.t, c.buildOwnPlan(owner).CountChanges())
+}
+
+// setBlockWithoutWraps is a block that package client may refuse, or an unblock that was interrupted.
+func (c *testCluster) setBlockWithoutWraps(principal string, isBlocked bool) {
+	block := &wire.SetBlock{Namespace: scopeNamespace, Principal: principal, IsBlocked: isBlocked}
+	c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: block}})
+}
+
+func TestUndeletedValueIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, writer, reader := c.openOperator(0), c.openWorkload(0), c.openWorkload(1)
+	keys := []string{testScope + "a", testScope + "b"}
+	c.putNames(owner, keys...)
+	c.requireWritten(owner.Commit(c.ctx, client.NewDelete(keys[0]), client.NewDelete(keys[1])))
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grantTo(writer, client.PermissionWrite)))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(reader, client.PermissionRead)))
+	require.Zero(t, c.buildOwnPlan(owner).CountChanges())
+	c.requireWritten(writer.Commit(c.ctx, client.NewUndelete(keys[0]), client.NewUndelete(keys[1])))
+
+	c.requireWritten(owner.Undelete(c.ctx, keys[0]))
+	c.requireNames(reader, keys[0])
+	c.requireRepairedGap(owner, reader.GetID())
+	c.requireNames(reader, keys[1])
+}
+
+func TestGrantAndUnblockReplaceWrapsToLostKeyInInnerScopes(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, key := c.openOperator(0), testScope+"a"
+	grants := []client.Grant{companyGrant, {Grantee: "spiffe://org3.example/", Permission: client.PermissionRead}}
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grants[0]))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grants[1]))
+	c.putNames(owner, key)
+	c.requireWritten(owner.RevokeGrant(c.ctx, scopeNamespace, grants[0].Grantee))
+	c.requireWritten(owner.BlockIdentity(c.ctx, scopeNamespace, grants[1].Grantee))
+	c.loseWrappingKey(1)
+	c.loseWrappingKey(2)
+
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grants[0]))
+	c.requireNames(c.openWorkload(1), key)
+	c.setBlockWithoutWraps(grants[1].Grantee, false)
+	plan := c.buildOwnPlan(owner)
+	c.requireWritten(owner.UnblockIdentity(c.ctx, scopeNamespace, grants[1].Grantee))
+	c.requireNames(c.openWorkload(2), key)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Len(t, plan.IncompleteGrants, 1) })
+}
+
+func TestInterruptedGrantBesideBlockedGranteeIsReportedAndRepaired(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, reader, auditor, key := c.openOperator(0), c.openWorkload(1), c.openWorkload(0), testScope+"a"
+	blocked := client.Grant{Grantee: "spiffe://org2.example/blocked", Permission: client.PermissionRead}
+	c.requireWritten(owner.Grant(c.ctx, "org1", grantTo(auditor, client.PermissionAudit)))
+	c.requireWritten(owner.Grant(c.ctx, testScope, blocked))
+	c.requireWritten(owner.BlockIdentity(c.ctx, scopeNamespace, blocked.Grantee))
+	c.putNames(owner, key)
+	c.grantWithoutWraps(testScope, reader.GetID())
+	c.requireWritten(owner.RevokeGrant(c.ctx, testScope, blocked.Grantee))
+
+	plan := c.buildOwnPlan(auditor)
+	c.requireRepairedGap(owner, reader.GetID())
+	c.requireNames(reader, key)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Len(t, plan.IncompleteGrants, 1) })
+}
+
+func TestBlockThatWithholdsKeysFromGroupIsRefusedOrReported(t *testing.T) {
+	t.Parallel()
+	const prefix = "spiffe://org2.example/heptad/"
+	c := startCluster(t)
+	owner, group := c.openOperator(0), client.Grant{Grantee: prefix + "group/sre", Permission: client.PermissionRead}
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, group))
+	_, err := owner.BlockIdentity(c.ctx, scopeNamespace, prefix)
+	require.ErrorIs(t, err, client.ErrInvalid)
+	c.requireWritten(owner.BlockIdentity(c.ctx, scopeNamespace, prefix+"operator/"))
+
+	c.setBlockWithoutWraps(prefix, true)
+	c.putNames(owner, testKey)
+	plan := c.buildOwnPlan(owner)
+	require.Len(t, plan.IncompleteGrants, 1)
+	require.ErrorContains(t, owner.ChangeAccess(c.ctx, plan.BuildChange(0)), "the block of "+prefix+" withholds")
+	c.requireWritten(owner.UnblockIdentity(c.ctx, scopeNamespace, prefix))
+	require.Zero(t, c.buildOwnPlan(owner).CountChanges())
+	c.requireNames(c.openSession(1, c.issueGroupMember(1, "ann", "sre")), testKey)
+}
+
+func (c *testCluster) issueGroupMember(member int, name, group string) client.Credential {
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(c.t, err)
+	validity := pki.NewValidity(time.Now(), 30*time.Minute, time.Minute)
+	chain, err := c.Companies[member].Issuer.IssueLogin(name, publicKey, validity, group)
+	require.NoError(c.t, err)
+	return client.Credential{PrivateKey: privateKey, Chain: chain.Certificates}
+}
+
+func TestValueThatOwnerCannotDecryptIsNoGap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	c.installInvalidDataKey(owner)
+	put := &wire.Put{Key: testScope + "a", Ciphertext: make([]byte, 64), DataKeyVersion: 1}
+	c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: &wire.Operation_Put{Put: put}})
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, companyGrant))
+	c.requireWritten(owner.Grant(c.ctx, testScope, companyGrant))
+	_, err := owner.Get(c.ctx, put.Key)
+	require.True(t, client.IsUndecryptable(err), err)
+	require.Zero(t, c.buildOwnPlan(owner).CountChanges())
+}
+
+// putUnderKeyOfDeletedNamespace is a put that began before the deletion of its namespace, which then was created again.
+func (c *testCluster) putUnderKeyOfDeletedNamespace(owner *client.Session, namespace string, grants ...client.Grant) {
+	key := namespace + "/a"
+	c.requireWritten(owner.CreateNamespace(c.ctx, namespace))
+	c.putNames(owner, key)
+	requests := c.ListExecutedRequests()
+	var transaction wire.Transaction
+	require.NoError(c.t, transaction.UnmarshalVT(requests[len(requests)-1].Body.Transaction))
+	c.requireWritten(owner.Purge(c.ctx, key))
+	c.requireWritten(owner.DeleteNamespace(c.ctx, namespace))
+	c.requireWritten(owner.CreateNamespace(c.ctx, namespace, grants...))
+	c.executeOperation(c.Companies[0].Operator, transaction.Operations[len(transaction.Operations)-1])
+}
+
+func TestPutUnderKeyOfDeletedNamespaceIsReadableBeforeSwitch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.SetRules(rules.Base)
+	owner, reader := c.openOperator(0), c.openWorkload(1)
+	c.putUnderKeyOfDeletedNamespace(owner, "org1/first")
+	c.requireWritten(owner.Grant(c.ctx, "org1/first", companyGrant))
+	c.requireNames(reader, "org1/first/a")
+
+	c.putUnderKeyOfDeletedNamespace(owner, "org1/second", companyGrant)
+	c.requireRepairedGap(owner, companyGrant.Grantee)
+	c.requireNames(reader, "org1/second/a")
+}
+
+func TestGapThatCannotBeClosedPreventsNoRemoval(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, reader := c.openOperator(0), c.openWorkload(2)
+	group := client.Grant{Grantee: "spiffe://org2.example/heptad/group/sre", Permission: client.PermissionRead}
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, group, grantTo(reader, client.PermissionRead)))
+	c.setBlockWithoutWraps("spiffe://org2.example/heptad/", true)
+	change := c.buildOwnPlan(owner).BuildChange(0)
+	change.RemoveGrants = []client.ScopedGrant{{Scope: scopeNamespace, Grant: grantTo(reader, client.PermissionRead)}}
+	require.Error(t, owner.ChangeAccess(c.ctx, change))
+	_, err := reader.Get(c.ctx, testKey)
+	require.ErrorIs(t, err, client.ErrDenied)
+}

@@ -1,0 +1,7 @@
+# A put used a data key of a deleted namespace
+
+A model tester delayed a put while its namespace was deleted, created again and granted to another company. The put was saved under a retained data key of the deleted namespace, of which the grantee had no wrap. The grant had sent none, because a scope without a current key counted as having no keys.
+
+A grant now checks the stored versions for absent wraps whatever the record's flags say, and `access diff` reports one (entry 1473). That also covers the grants that come with the creation of a namespace.
+
+Test: `TestPutUnderKeyOfDeletedNamespaceIsReadableBeforeSwitch`. Cost: up to two more reads per grant on a namespace.
