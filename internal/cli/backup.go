@@ -152,13 +152,20 @@ later blocks that the replica has locked, which may be saved writes. The data di
 	sequence := command.Flags().Uint64("sequence", 0, "stop at this decided sequence `NUMBER`, and leave out the locked blocks")
 	hasLaterBlocks := command.Flags().Bool("with-later-blocks", false,
 		"keep all blocks after --sequence under their certificate, for a source that a lagging survivor can confirm")
-	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
-		export := company.Export
-		if *hasLaterBlocks {
-			export = company.ExportWithLaterBlocks
+	restoredSourcePath := command.Flags().String("restored-source", "",
+		"read no disk, but derive the restored cluster's first state from the source `FILE` of its restore")
+	command.MarkFlagsMutuallyExclusive("restored-source", "sequence")
+	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) (err error) {
+		var info backup.Info
+		ctx, path, progress := command.Context(), call.arguments[0], newByteProgress("exporting")
+		switch lastSequence := cmp.Or(*sequence, mvcc.Latest); {
+		case *restoredSourcePath != "":
+			info, err = company.ExportFirstState(ctx, path, *restoredSourcePath, progress)
+		case *hasLaterBlocks:
+			info, err = company.ExportWithLaterBlocks(ctx, path, lastSequence, progress)
+		default:
+			info, err = company.Export(ctx, path, lastSequence, progress)
 		}
-		lastSequence := cmp.Or(*sequence, mvcc.Latest)
-		info, err := export(command.Context(), call.arguments[0], lastSequence, newByteProgress("exporting"))
 		if err != nil {
 			return err
 		}

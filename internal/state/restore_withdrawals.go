@@ -217,7 +217,7 @@ func listAccessWithdrawals(source, known *recordReader) (changes []*wire.TrustCh
 		}
 		for _, principal := range after.BlockedPrincipals {
 			_, isInSource := slices.BinarySearch(before.BlockedPrincipals, principal)
-			if !isInSource && after.WithdrawalSequence > before.UnblockSequence {
+			if !isInSource && after.WithdrawalSequence > max(before.UnblockSequence, before.CreatedSequence) {
 				addChange(wire.TrustKind_TRUST_KIND_BLOCK, principal, 0)
 			}
 		}

@@ -128,18 +128,19 @@ func (c *Company) Export(ctx context.Context, path string, sequence uint64, prog
 
 func (c *Company) exportData(ctx context.Context, movedName, path string, sequence uint64, progress Progress) (info Info, err error) {
 	err = c.useDiskState(movedName, sequence, func(disk *diskState) error {
-		info, err = c.writeExport(ctx, disk, disk.Tail, path, progress)
+		info, err = c.writeExport(ctx, disk.store, disk.history.Members, disk.Tail, path, progress)
 		return err
 	})
 	return info, err
 }
 
 func (c *Company) writeExport(
-	ctx context.Context, disk *diskState, tail *wire.LogTail, path string, progress Progress,
+	ctx context.Context, store mvcc.Store, members *membership.MemberList, tail *wire.LogTail, path string,
+	progress Progress,
 ) (info Info, err error) {
 	// The trust file may already be that of the restored cluster.
-	trust := config.NewTrust(c.genesis, disk.history.Members)
-	err = useCheckpoint(disk.store, func(snapshot *mvcc.Snapshot) (err error) {
+	trust := config.NewTrust(c.genesis, members)
+	err = useCheckpoint(store, func(snapshot *mvcc.Snapshot) (err error) {
 		header := &wire.BackupHeader{Manifest: snapshot.ReadManifest(), Tail: tail}
 		info, err = writeFile(ctx, path, header, trust, snapshot.ReadChunk, progress)
 		return err

@@ -37,7 +37,7 @@ func (c *Company) ExportWithLaterBlocks(
 			return fmt.Errorf("%w: no certificate of the epoch of sequence %d covers the blocks up to %d, "+
 				"or one of them has a membership command", membership.ErrInvalidRestore, sequence, lastSequence)
 		}
-		info, err = c.writeExport(ctx, disk, tail, path, progress)
+		info, err = c.writeExport(ctx, disk.store, disk.history.Members, tail, path, progress)
 		return err
 	})
 	return info, err

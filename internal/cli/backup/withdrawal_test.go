@@ -189,3 +189,22 @@ func (c *testCluster) requireOnlyHold(machine *state.Machine, id string) {
 	require.NoError(c, err)
 	require.True(c, answer.IsReaderRevoked)
 }
+
+func TestEarlierDiskBlocksNobodyInRecreatedNamespace(t *testing.T) {
+	c := newTestCluster(t)
+	const namespace = "org1/recreated"
+	creation := &wire.CreateNamespace{Namespace: namespace}
+	create := &wire.Operation{Kind: &wire.Operation_CreateNamespace{CreateNamespace: creation}}
+	setBlock := &wire.SetBlock{Namespace: namespace, Principal: stalePrincipal, IsBlocked: true}
+	block := &wire.Operation{Kind: &wire.Operation_SetBlock{SetBlock: setBlock}}
+	remove := &wire.Operation{Kind: &wire.Operation_DeleteScope{DeleteScope: &wire.DeleteScope{Scope: namespace}}}
+	first := c.buildBlock(nil, c.signOperation(0, create), c.signOperation(0, block))
+	c.writeWAL(0, c.buildDecisionRecords(0, first))
+	second := c.buildBlock(first, c.signOperation(0, remove), c.signOperation(0, create))
+	c.writeWAL(1, c.buildDecisionRecords(0, first, second))
+	c.planRestore(1, c.exportDisk(1, mvcc.Latest)).approveByMembers(quorumMembers...).
+		inspectRestoredState(func(machine *state.Machine) {
+			query := &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: namespace}}}
+			require.Empty(t, c.readAsOperator(machine, query).Namespace.BlockedPrincipals)
+		})
+}
