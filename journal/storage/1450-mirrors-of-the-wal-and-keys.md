@@ -57,3 +57,8 @@ The WAL takes twice the space. A mirror that lives for under 30 s is usually del
 
 The disk is still lost if both copies lose the same frame, or if the end of the last segment, with its marker, is destroyed after a kill or power cut. In the second case the last vote may be gone.
 Damage to the last frame that both the marker and the mirror miss, after a power cut, still looks like a torn write.
+
+## On real processes
+
+Seven replicas under load, on a cluster that v0.4.0 had created, for 154 rounds. Each round stopped or killed three to seven replicas, and either damaged one file on each (a flipped bit, a zeroed page, a truncation or a removal),
+or ran v0.4.0 on them for a few seconds. The last segment of a killed replica got only flipped bits. No disk was moved aside, no recovery started, and none of 6,245 writes was lost.

@@ -203,7 +203,9 @@ func (n *Node) releaseCheckpoints(keptCount int) {
 	var kept []*mvcc.Snapshot
 	for index, snapshot := range pinned {
 		isCertified := snapshot.Sequence == n.checkpoints.retainedSequence
-		if len(pinned)-index <= keptCount || isCertified || n.isLeased(snapshot.Sequence) {
+		isNeeded := len(pinned)-index <= keptCount || isCertified || n.isLeased(snapshot.Sequence)
+		// A peer's copy replaces a damaged checkpoint of the same sequence number.
+		if isReplaced := index+1 < len(pinned) && pinned[index+1].Sequence == snapshot.Sequence; isNeeded && !isReplaced {
 			kept = append(kept, snapshot)
 			continue
 		}
