@@ -28,7 +28,7 @@ func TestRollbackWaitsForBulkExpiry(t *testing.T) {
 	t.Parallel()
 	const keyCount, versionCount = 2, 500
 	c := startCluster(t)
-	owner, expiryTime := c.openOperator(0), time.Now().Add(time.Minute)
+	owner, expiryTime := c.openOperator(0), time.Now().Add(30*time.Second)
 	// Each expiry rewrites this metadata, so the timers take more blocks than a rollback retries after conflicts.
 	update := client.MetadataUpdate{SetCustomMetadata: map[string]string{}}
 	for index := range wire.MaxMetadataEntryCount {

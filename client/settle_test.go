@@ -76,13 +76,15 @@ func TestQueuedWritesOfRefusedSignerAreDenied(t *testing.T) {
 	}
 }
 
-// Replicas allow 30 s of clock skew beyond the signed deadline, and no write may take effect after two minutes.
+// The host's clock may be 30 s ahead, replicas allow 30 s more beyond the signed deadline, and no write may take effect
+// after two minutes.
 func TestSignedDeadlineLeavesMarginWithinTwoMinutes(t *testing.T) {
 	c := startCluster(t)
 	for _, settleTimeout := range []time.Duration{0, time.Hour} {
 		result, err := c.openSettlingSession(settleTimeout, client.Options{}).Purge(context.WithoutCancel(c.ctx), testKey)
 		require.NotNil(t, result.Receipt, "error=%v", err)
 		requests := c.ListExecutedRequests()
-		require.WithinRange(t, time.Unix(0, requests[len(requests)-1].Body.DeadlineNs), time.Now(), time.Now().Add(85*time.Second))
+		deadline := time.Unix(0, requests[len(requests)-1].Body.DeadlineNs)
+		require.WithinRange(t, deadline, time.Now(), time.Now().Add(time.Minute))
 	}
 }

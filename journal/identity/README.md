@@ -55,3 +55,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1061-people-and-groups](1061-people-and-groups.md) | People log in as workloads with groups, under escaped names |
 | [1093-keys-at-rest](1093-keys-at-rest.md) | Keys at rest |
 | [1063-access-files](1063-access-files.md) | The access file: flat grants, checked in full before any write |
+| [1439-recertified-key-from-the-future](1439-recertified-key-from-the-future.md) | Clients refused a ready replica after its clock was corrected |

@@ -51,3 +51,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [1000-one-request-path](1000-one-request-path.md) | One request path |
 | [1415-expiry-of-sent-writes](1415-expiry-of-sent-writes.md) | A sent write outlasted its two minutes |
 | [1494-definite-errors-after-saved-writes](1494-definite-errors-after-saved-writes.md) | A refused grant had saved a version of every key |
+| [1438-deadline-of-a-fast-clock](1438-deadline-of-a-fast-clock.md) | A write took effect after its two minutes |

@@ -65,3 +65,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1453-recovery-marker](1453-recovery-marker.md) | Offline commands stopped at moved data from which the replica had recovered |
 | [1550-journals-that-missed-a-withdrawal](1550-journals-that-missed-a-withdrawal.md) | A journal that had missed a withdrawal counted as complete |
 | [1551-source-ahead-of-every-survivor](1551-source-ahead-of-every-survivor.md) | No survivor could check a source that was ahead of them all |
+| [1440-unverified-chain-in-a-backup](1440-unverified-chain-in-a-backup.md) | One liar made `backup create` fail |

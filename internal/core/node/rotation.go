@@ -76,6 +76,14 @@ func (e KeyRecertified) applyTo(n *Node) {
 	}
 }
 
+// discardFutureCertificate drops a certificate from before the clock was set back, which every client would refuse.
+func (n *Node) discardFutureCertificate() {
+	if keys := n.keys.recertified; len(keys) > 0 && !n.hasBegun(&keys[0], n.clock.GetWallTime().UnixNano()) {
+		n.keys.recertified = nil
+		n.updateVoting()
+	}
+}
+
 func (n *Node) loadRotationRequest() {
 	isRequested, err := n.machine.IsRotationRequested(n.self)
 	if err != nil {

@@ -81,6 +81,7 @@ func (n *Node) sendStatuses() {
 		n.maintainCheckpoints()
 		n.queryFork()
 		n.eraseUnusableKeys()
+		n.discardFutureCertificate()
 	}
 	isForAll, dueMembers := reporter.isDue || requestedView != reporter.sentRequestedView, reporter.dueMembers
 	if !isForAll && dueMembers == 0 || !n.clock.IsDue(reporter.lastSendTime.Add(minStatusSpacing)) {

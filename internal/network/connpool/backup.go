@@ -74,6 +74,14 @@ func (s checkpointStatement) buildSignature() *wire.MemberSignature {
 	return &wire.MemberSignature{Member: uint32(s.member), Signature: s.part.Signature}
 }
 
+// getVerifiedChain omits all that no check has covered. An interim key's signature carries its own chain (M7).
+func (s checkpointStatement) getVerifiedChain() *wire.CertificateChain {
+	if s.epoch.GetAwaitedKey(s.member) != nil {
+		return &wire.CertificateChain{}
+	}
+	return membership.CopyChain(s.part.Chain)
+}
+
 // assembleCertificate returns nil unless a quorum of statements matches latest.
 func assembleCertificate(statements []checkpointStatement, latest checkpointStatement) *wire.CheckpointCertificate {
 	if latest.epoch == nil {
@@ -83,7 +91,7 @@ func assembleCertificate(statements []checkpointStatement, latest checkpointStat
 	for _, statement := range statements {
 		if statement.epoch != nil && statement.epoch.Digest == latest.epoch.Digest && statement.digest == latest.digest {
 			certificate.Signatures = append(certificate.Signatures, statement.buildSignature())
-			certificate.Chains = append(certificate.Chains, statement.part.Chain)
+			certificate.Chains = append(certificate.Chains, statement.getVerifiedChain())
 		}
 	}
 	if len(certificate.Signatures) < latest.epoch.GetQuorumSize() {

@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// No write takes effect later than maxWriteLifetime after it was first sent. Its signed deadline (W1) is earlier by
-	// deadlineMargin, which covers clock skew. A context's deadline shortens it, which frees the replicas' record sooner.
-	maxWriteLifetime = 2 * time.Minute
-	deadlineMargin   = 35 * time.Second
+	// No write takes effect later than maxWriteLifetime after it was first sent, although the host's clock may be
+	// ahead of the replicas', and they accept a write until one more skew after its signed deadline (W7).
+	maxWriteLifetime  = 2 * time.Minute
+	maxSignedLifetime = 55 * time.Second
+	// A context's deadline shortens the signed one, which frees the replicas' record sooner. deadlineMargin then covers
+	// a host's clock that is behind.
+	deadlineMargin = 35 * time.Second
 
 	// MaxPayloadBytes is the longest encoded transaction that fits a request with any chain.
 	MaxPayloadBytes = wire.MaxRequestBytes - wire.MaxChainLength*wire.MaxCertificateBytes - 1<<10
@@ -45,7 +48,7 @@ func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, err
 	defer owner.release()
 	write := &clientcore.Write{
 		Transaction: payload.Transaction, MembershipCommand: payload.MembershipCommand, IsCommand: !payload.IsData,
-		Lifetime: maxWriteLifetime - deadlineMargin, OutcomeTimeout: deadlineMargin, RewindSequence: rewindSequence,
+		Lifetime: maxSignedLifetime, OutcomeTimeout: maxWriteLifetime - maxSignedLifetime, RewindSequence: rewindSequence,
 	}
 	write.CallerDeadline, _ = ctx.Deadline()
 	if !write.CallerDeadline.IsZero() && payload.SettleTimeout <= 0 {

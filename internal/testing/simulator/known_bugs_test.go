@@ -104,3 +104,15 @@ func TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent(t *testing.T) {
 	require.NoError(t, s.RunFor(10*time.Second))
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, write.IsDone) })
 }
+
+// The signed deadline is that of a host whose clock is two minutes ahead.
+func TestWriteOfHostWithFastClockEndsWithinTwoMinutes(t *testing.T) {
+	s := startCluster(t, 4)
+	requireSavedPut(t, s, 0)
+	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "proposal", "new_view") })
+	write := s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, 2*time.Minute+55*time.Second)
+	require.NoError(t, s.RunFor(2*time.Minute+time.Second))
+	s.Heal()
+	require.NoError(t, s.RunFor(30*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Nil(t, write.recordedResult) })
+}

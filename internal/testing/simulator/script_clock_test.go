@@ -130,3 +130,19 @@ func TestReplicaWhoseClockIsBehindItsIssuerRotatesOnce(t *testing.T) {
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.EqualValues(t, 1, s.GetStatus(0).Epoch.GetMemberKeys(1).Generation)
 }
+
+func TestK4CertificateFromBeforeClockCorrectionIsDiscarded(t *testing.T) {
+	const stepped = 1
+	s := startCluster(t, 4)
+	running := s.companies[stepped].machine.process
+	original := *running.node.GetServingState().ActiveKey
+	future := original
+	future.NotAfter = original.NotAfter.Add(time.Hour)
+	s.StepClock(stepped, time.Hour)
+	running.handleEvent(node.KeyRecertified{Key: future})
+	require.NoError(t, s.RunFor(time.Second))
+	require.Equal(t, future.NotAfter, running.node.GetServingState().ActiveKey.NotAfter)
+	s.StepClock(stepped, -time.Hour)
+	require.NoError(t, s.RunFor(time.Second))
+	require.Equal(t, original.NotAfter, running.node.GetServingState().ActiveKey.NotAfter)
+}
