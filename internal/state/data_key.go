@@ -64,7 +64,7 @@ func (e *executor) isDataKeyUsable(put *wire.Put, version uint64, chain *scopeCh
 	}
 	status := chain.getDataKeyStatus()
 	if put.IsDataKeyFresh && e.rules.Has(rules.FreshDataKeys) {
-		isInstalled := version != 0 && version <= status.Version
+		isInstalled := version > chain.getInnermost().record.DeletedDataKeyVersion && version <= status.Version
 		isCurrent := version == status.Version && len(status.Commitment) > 0
 		return isInstalled && (isCurrent || e.hasDataKey(chain.getInnermost().name, version))
 	}

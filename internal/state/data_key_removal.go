@@ -76,10 +76,11 @@ func (q *queryEvaluator) listDataKeys(query *wire.DataKeyListQuery) *wire.QueryR
 	access := q.authorizeScope(q.getAdministrator(), query.GetNamespace(), "", permissionAny)
 	result := &wire.QueryResult{Code: access.code}
 	q.observeScopes(&access.chain)
-	if query.GetAfterVersion() >= access.chain.getDataKeyStatus().GetVersion() {
+	afterVersion := max(query.GetAfterVersion(), access.chain.getInnermost().getRecord().GetDeletedDataKeyVersion())
+	if afterVersion >= access.chain.getDataKeyStatus().GetVersion() {
 		return result
 	}
-	start := buildNumberedKey(tableDataKey, query.Namespace, query.AfterVersion+1)
+	start := buildNumberedKey(tableDataKey, query.Namespace, afterVersion+1)
 	q.scanRange(start, buildNumberedKey(tableDataKey, query.Namespace, math.MaxUint64), func(key, _ []byte) bool {
 		_, version := parseNumberedKey(key)
 		result.DataKeyVersions = append(result.DataKeyVersions, version)

@@ -50,7 +50,7 @@ func (e *executor) executeCreateScope(create *wire.CreateScope, result *wire.Ope
 // deleted scopes, because clients cache keys by scope and version.
 func (e *executor) buildScopeRecord(name operation.Key) *wire.NamespaceRecord {
 	deletion := e.loadDeletion(name.Namespace)
-	return &wire.NamespaceRecord{
+	record := &wire.NamespaceRecord{
 		CreatedSequence:    e.head.Sequence,
 		WithdrawalSequence: deletion.Sequence,
 		RecipientCompanies: []string{name.Company},
@@ -58,6 +58,10 @@ func (e *executor) buildScopeRecord(name operation.Key) *wire.NamespaceRecord {
 		DataKeyStatus:      &wire.DataKeyStatus{Version: deletion.HighestDataKeyVersion, IsStale: true},
 		HasPurgeRecords:    deletion.Sequence != 0,
 	}
+	if e.rules.Has(rules.DeletedScopeKeys) {
+		record.DeletedDataKeyVersion = deletion.HighestDataKeyVersion
+	}
+	return record
 }
 
 // buildDeletionKey names the permanent record that summarizes the deletions of a namespace and of its scopes.

@@ -311,6 +311,7 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 	r.KeyScopeLengths = m.KeyScopeLengths
 	r.StalenessCount = m.StalenessCount
 	r.OuterStalenessSum = m.OuterStalenessSum
+	r.DeletedDataKeyVersion = m.DeletedDataKeyVersion
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*GrantRecord, len(rhs))
 		for k, v := range rhs {
@@ -1095,6 +1096,9 @@ func (this *NamespaceRecord) EqualVT(that *NamespaceRecord) bool {
 		return false
 	}
 	if this.OuterStalenessSum != that.OuterStalenessSum {
+		return false
+	}
+	if this.DeletedDataKeyVersion != that.DeletedDataKeyVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2263,6 +2267,13 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeletedDataKeyVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedDataKeyVersion))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.OuterStalenessSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OuterStalenessSum))
@@ -3508,6 +3519,9 @@ func (m *NamespaceRecord) SizeVT() (n int) {
 	}
 	if m.OuterStalenessSum != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OuterStalenessSum))
+	}
+	if m.DeletedDataKeyVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedDataKeyVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6260,6 +6274,25 @@ func (m *NamespaceRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OuterStalenessSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedDataKeyVersion", wireType)
+			}
+			m.DeletedDataKeyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedDataKeyVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10472,6 +10505,25 @@ func (m *NamespaceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OuterStalenessSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedDataKeyVersion", wireType)
+			}
+			m.DeletedDataKeyVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedDataKeyVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -138,6 +138,8 @@ const (
 	DeletedDefaultExpiry = Feature(Revision4)
 	// UnconfirmedReturns: the replica of a company that returns is admitted before that company confirms a restore.
 	UnconfirmedReturns = Feature(Revision4)
+	// DeletedScopeKeys: a scope neither uses nor lists the retained data keys of a deleted scope of its name.
+	DeletedScopeKeys = Feature(Revision4)
 )
 
 // Has reports whether the revision includes feature.
