@@ -322,6 +322,7 @@ func (s *Session) writeOperations(ctx context.Context, subject string, operation
 func (s *Session) writeDescribedOperations(
 	ctx context.Context, describe func(*wire.Operation) string, operations []*wire.Operation,
 ) (WriteResult, error) {
+	withdrawals := s.journalBeforeWrite(ctx, restore.ListWithdrawals(s.company, operations))
 	result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: operations})})
 	if err != nil {
 		err = fmt.Errorf("%s: %w", describe(operations[0]), err)
@@ -329,7 +330,7 @@ func (s *Session) writeDescribedOperations(
 		result.FailedOperationIndex = min(int(recorded.FailedOperationIndex), len(operations)-1)
 		err = convertCode(recorded.Code, describe(operations[result.FailedOperationIndex]))
 	}
-	s.journalWithdrawals(restore.ListWithdrawals(s.company, operations), result.Sequence, err)
+	s.journalWithdrawals(withdrawals, result.Sequence, err)
 	return result, err
 }
 
