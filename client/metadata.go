@@ -109,8 +109,7 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 	for index, version := range record.GetVersions() {
 		metadata.Versions[index] = convertVersion(version)
 		if version.IsDeleted && version.HasDefaultExpiry && expiries[version.Version].IsZero() {
-			expiryNs := max(version.CreatedAtNs+record.DeleteVersionAfterNs, version.DeletionTimeNs)
-			expiries[version.Version] = convertLogTime(expiryNs)
+			expiries[version.Version] = estimateExpiry(record, index, expiries)
 			metadata.EstimatedExpiryVersions = append(metadata.EstimatedExpiryVersions, version.Version)
 		}
 	}
@@ -118,6 +117,24 @@ func (s *Session) GetMetadata(ctx context.Context, key string) (KeyMetadata, err
 		metadata.DeletedVersionExpiries = expiries
 	}
 	return metadata, nil
+}
+
+// estimateExpiry returns the unrecorded default expiry of the deleted version at index, given the expiries of the
+// deleted versions before it.
+func estimateExpiry(record *wire.KeyMetadata, index int, expiries map[uint64]time.Time) time.Time {
+	version := record.Versions[index]
+	expiryNs := version.CreatedAtNs + record.DeleteVersionAfterNs
+	// A first grant's copy has the expiry of its source, which had a value at that time.
+	previous := record.Versions[max(index-1, 0)]
+	isCopy := previous.ScopeLength < version.ScopeLength && previous.HasDefaultExpiry &&
+		previous.DeletionTimeNs > version.CreatedAtNs
+	switch {
+	case isCopy && previous.IsDeleted:
+		expiryNs = expiries[previous.Version].UnixNano()
+	case isCopy:
+		expiryNs = previous.DeletionTimeNs
+	}
+	return convertLogTime(max(expiryNs, version.DeletionTimeNs))
 }
 
 // UpdateMetadata changes the settings or custom metadata of key. It creates a missing key, with no version.

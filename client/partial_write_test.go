@@ -19,15 +19,18 @@ import (
 
 const stepGrantee = "spiffe://org2.example/reader"
 
-// runAtStep calls action once, before any replica's reply to its request with the 0-based index stepIndex. The result
-// ends that, and reports whether the step was reached.
+// runAtStep calls action once, between a quorum's answers to their requests with the 0-based index stepIndex and the
+// delivery of the last of them. The result ends that, and reports whether the step was reached.
 func (c *testCluster) runAtStep(stepIndex int64, action func()) (stop func() (isReached bool)) {
 	var isReached atomic.Bool
 	var once sync.Once
+	var answerCount atomic.Int64
+	quorumSize := int64(c.Genesis.Epoch.GetQuorumSize())
 	for _, member := range allMembers {
 		var requestCount atomic.Int64
 		c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-			if (request.GetRead() != nil || request.GetWrite() != nil) && requestCount.Add(1) > stepIndex {
+			isStep := (request.GetRead() != nil || request.GetWrite() != nil) && requestCount.Add(1) == stepIndex+1
+			if isStep && answerCount.Add(1) >= quorumSize {
 				once.Do(func() {
 					action()
 					isReached.Store(true)

@@ -79,6 +79,22 @@ func TestRollbackReportsNoEstimateAsExpiryTime(t *testing.T) {
 	c := startCluster(t)
 	owner := c.openOperator(0)
 	outcome := c.rollBackTestKey(owner, c.deleteValueBeforeSwitch(owner, 0).CreatedAt)
-	require.Equal(t, importexport.ActionKeep, outcome.Action)
+	require.Equal(t, importexport.ActionSkip, outcome.Action)
 	require.ErrorContains(t, outcome.Err, "may have expired")
+}
+
+func TestRollbackKeepsExpiryOfCopyDeletedBeforeSwitch(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.SetRules(rules.Base)
+	owner := c.openOperator(0)
+	c.requireWritten(owner.UpdateMetadata(c.ctx, testKey, client.MetadataUpdate{DeleteVersionAfter: new(time.Hour)}))
+	c.requirePut(owner, "value")
+	c.requireWritten(owner.Grant(c.ctx, testKey, buildGrants(1)...))
+	copied := c.requireValue(owner, "value")
+	for _, versions := range [][]uint64{{copied.Version}, {copied.Version - 1, copied.Version}} {
+		c.requireWritten(owner.Delete(c.ctx, testKey, versions...))
+		c.rollBackTestKey(owner, copied.CreatedAt)
+		require.Equal(t, copied.DeletionTime, c.requireValue(owner, "value").DeletionTime, versions)
+	}
 }

@@ -6,8 +6,8 @@ A model tester set `delete_version_after` after a put, overwrote or deleted the 
 
 `kv rollback --version` stays an ordinary put, as in Vault and as documented: its caller names a value, not a time.
 
-**The estimate before the switch.** A delete under protocol version 1 overwrites a default expiry, and no record says when the setting last changed. The client computes the time from the present setting, which is exact unless the setting changed or the version was undeleted before. If the estimate has passed, the rollback no longer claims that the value expired: it says that it may have, and names `kv undelete`. If the setting was raised, the value lives too long, and that stays open. The only alternative is to refuse every such key, which would make a mass delete under protocol version 1 irreversible by rollback wherever the setting is in use.
+**The estimate before the switch.** A delete under protocol version 1 overwrites a default expiry, and no record says when the setting last changed. The client computes the time from the present setting, which is exact unless the setting changed or the version was undeleted before. Entry 1501 has what the rollback does with it.
 
-Tests: `testUndoKeepsExpiry` (three kinds of expiry, four mistakes, two later settings, both commands), `TestRollbackReportsNoEstimateAsExpiryTime`, and the expected failure in `TestRollbackKeepsExpiryOfVersionDeletedBeforeSwitch`.
+Tests: `testUndoKeepsExpiry` (three kinds of expiry, four mistakes, two later settings, both commands).
 
 Cost: a restored value has only the rest of its earlier lifetime.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -67,7 +68,8 @@ func planPut(current client.GetResult, earlier client.Secret) keyChange {
 
 // planExpired returns the change of a key whose earlier value would not be readable now even without the mistake.
 func planExpired(expiryTime time.Time) keyChange {
-	return planKeep("its earlier value expired at %s", expiryTime.UTC().Format(time.RFC3339))
+	reason := fmt.Errorf("its earlier value expired at %s", expiryTime.UTC().Format(time.RFC3339))
+	return keyChange{Outcome: Outcome{Action: ActionKeep, Err: reason}}
 }
 
 // planAbsence returns the change of a key that had no value in the earlier state.

@@ -32,10 +32,6 @@ func planSkip(format string, arguments ...any) keyChange {
 	return keyChange{Outcome: Outcome{Action: ActionSkip, Err: fmt.Errorf(format, arguments...)}}
 }
 
-func planKeep(format string, arguments ...any) keyChange {
-	return keyChange{Outcome: Outcome{Action: ActionKeep, Err: fmt.Errorf(format, arguments...)}}
-}
-
 func (r rollback) planChange(ctx context.Context, current client.GetResult) (change keyChange, err error) {
 	if current.CurrentVersion == 0 || (hasValue(current) && !current.CreatedAt.After(r.targetTime)) {
 		return keyChange{Outcome: Outcome{Action: ActionUnchanged}}, nil
@@ -73,7 +69,7 @@ func (r rollback) planVersion(
 	case version.IsDeleted && !version.DeletionTime.After(r.targetTime):
 		return r.planAbsence(current), nil
 	case hasExpired && isEstimate:
-		return planKeep("version %d may have expired, because its delete did not record the expiry time; "+
+		return planSkip("version %d may have expired, because its delete did not record the expiry time; "+
 			"`kv undelete` returns it", version.Version), nil
 	case hasExpired:
 		return planExpired(expiryTime), nil
