@@ -8,4 +8,4 @@
 
 **Test.** `TestReplicasWithEarlierCheckpointKeepTheirVotes`.
 
-**Cost.** Each start decodes the WAL's blocks once more. That was not measured.
+**Cost.** Each start decodes the headers of the WAL's blocks once more. That was not measured.

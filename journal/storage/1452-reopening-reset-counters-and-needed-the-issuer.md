@@ -6,8 +6,10 @@
 
 **Fix.** `inheritFrom` passes these on. The disk is compared with the last position that the process itself has produced, which no issuer's exceeds, or else with the issuer's first answer. So C3 is no weaker.
 
-A counter that is 1 at the first scrape shows no increase, nor does one that is 1 before and after a restart. The alert therefore also fires on any damage in a process's first hour. A disk that is moved aside counts too.
+A counter that is 1 at the first scrape shows no increase, nor does one that is 1 before and after a restart. The alert therefore also fires on any damage in a process's first hour. A disk that is moved aside counts too, also after a fork.
 
-**Tests.** `TestReopeningAfterDamageNeedsNoIssuer`, `TestDamageCountersOutlastReopening`.
+An emptied `state/` raised no alarm at all while the WAL could replace it. A start now reports a checkpoint that the WAL names and the store lacks.
+
+**Tests.** `TestReopeningAfterDamageNeedsNoIssuer`, `TestDamageCountersOutlastReopening`, `TestLostCheckpointRaisesAlarmEvenIfWALReplacesIt`.
 
 **Limits.** A replica that votes with an interim key (M7) needs its issuer for another one after a reopening. A reload still resets the counters.

@@ -86,6 +86,7 @@ func (n *Node) restore(config Config) error {
 	if err := n.resumeConsensus(&replay, config.TrustedMembers); err != nil {
 		return err
 	}
+	n.reportLostCheckpoint()
 	n.core.CoreCount, n.core.IsSaturated = config.CoreCount, config.IsSaturated
 	n.core.PeerVotes = replay.peerVotes
 

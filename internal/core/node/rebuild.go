@@ -39,8 +39,8 @@ func findMinStateSequence(config Config) (minSequence uint64) {
 	isLogged := map[uint64]bool{}
 	for _, record := range config.Records {
 		if record.GetBlock() != nil {
-			if block, err := operation.DecodeCommittedBlock(record.GetBlock(), config.Genesis.ClusterID); err == nil {
-				isLogged[block.Sequence] = true
+			if header, err := operation.DecodeBlockHeader(record.GetBlock()); err == nil {
+				isLogged[header.Sequence] = true
 			}
 		}
 		committedSequence := record.GetCommit().GetBallot().GetSequence()
@@ -69,6 +69,18 @@ func checkStateReachesLog(config Config, stateSequence uint64) error {
 			mvcc.ErrCorrupt, stateSequence, minSequence)
 	}
 	return nil
+}
+
+// reportLostCheckpoint raises the alarm for a store that has lost its newest files, if the WAL has replaced them. A
+// digest is logged only after its checkpoint is durable.
+func (n *Node) reportLostCheckpoint() {
+	digests, sequence := n.checkpoints.digests, n.checkpoints.getLatestSequence()
+	if len(digests) > 0 && digests[len(digests)-1].Sequence > sequence {
+		detail := fmt.Sprintf("checkpoint %d is lost, so the WAL was replayed from block %d",
+			digests[len(digests)-1].Sequence, sequence+1)
+		n.outbox.Notify(NoticeStateDamaged, n.self, "C7", detail)
+		n.outbox.Notify(NoticeStateRepaired, n.self, "C7", detail)
+	}
 }
 
 func openForRebuild(config Config, now time.Time, cause error) (*Node, error) {

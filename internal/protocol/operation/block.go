@@ -106,6 +106,12 @@ func DecodeCommittedBlock(encoded []byte, clusterID wire.Digest) (*Block, error)
 	return block, err
 }
 
+// DecodeBlockHeader decodes only the header of a block, which saves the hashes and the parsing of its requests.
+func DecodeBlockHeader(encoded []byte) (BlockHeader, error) {
+	header, _, err := parseBlockHeader(encoded)
+	return header, err
+}
+
 // parseBlock also returns the signatures of the requests that are not in authenticated.
 func parseBlock(encoded []byte, clusterID wire.Digest, authenticated *RequestCache) (*Block, []signature.Entry, error) {
 	header, encodedRequests, err := parseBlockHeader(encoded)

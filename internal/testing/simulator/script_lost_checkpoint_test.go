@@ -8,8 +8,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+func TestLostCheckpointRaisesAlarmEvenIfWALReplacesIt(t *testing.T) {
+	s := startClusterWithCheckpoint(t, fastScrub)
+	for member := range 2 {
+		s.Kill(member)
+	}
+	s.machines[0].disk.store = mvcc.NewMemoryStore()
+	for member := range 2 {
+		s.Start(member)
+		require.False(t, s.GetStatus(member).Damage.IsRebuilding)
+	}
+	requireRepairWithoutRecovery(t, s)
+	require.True(t, hasNotice(s, 0, node.NoticeStateDamaged, "C7"))
+	require.False(t, hasNotice(s, 1, node.NoticeStateDamaged, "C7"))
+}
 
 // A peer's request for that sequence number would be served from the first of two checkpoints, which is damaged.
 func TestReplacementReleasesDamagedCheckpointWithSameSequence(t *testing.T) {
