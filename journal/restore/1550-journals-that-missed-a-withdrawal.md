@@ -6,14 +6,16 @@
 
 **Fix.**
 
-- The issuer records a gap when it starts again, and when it refuses or fails to store an entry. The record is a file's name, so that no caller can displace entries with it.
+- The issuer records a gap when the cluster first answers after a restart, and when it refuses or fails to store an entry. The record is a file's name, so that no caller can displace entries with it.
 - A client with a configuration file saves each entry that an issuer has not stored, and the restore reads those.
 - A workload journals a block that may cover itself before the write.
 - The pages on a lost issuer name all that its data directory holds.
 
+**Wrong guess.** A gap at every start left all companies unconfirmed after a power failure, although the cluster had never run again. An earlier reproduction (`promise-3`) showed that.
+
 **Rejected.** The issuer cannot read a namespace's blocks. Accepting a denied workload's block unchecked would let any workload displace the journal.
 
-**Tests.** `TestJournalIsIncompleteAfterItMayHaveMissedWithdrawal` and `TestRestoreKeepsWithdrawalThatOnlyAnotherClientHasSaved`.
+**Tests.** `TestJournalIsIncompleteAfterItMayHaveMissedWithdrawal`, `TestRestoreKeepsWithdrawalThatOnlyAnotherClientHasSaved`, `TestRestoreKeepsAdministratorsBlockOfItself` and the first of `TestRunbookSequences`.
 
 **Cost.** After an issuer's restart, a restore of an earlier backup needs `restore confirm`. Any workload of the company can cause the same by a refused entry. A block of itself that fails leaves a false hold.
 

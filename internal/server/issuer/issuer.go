@@ -189,6 +189,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		metrics:           newCallMetrics(),
 		failureLogLimiter: rate.Sometimes{Interval: time.Second},
 	}
+	s.journal = NewJournal(settings.DataDirectory, s.clusterID)
 	if s.members, err = config.LoadServerMembers(settings.TrustFile, genesis); err != nil {
 		return nil, err
 	}

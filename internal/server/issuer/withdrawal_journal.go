@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,6 +43,8 @@ const (
 type Journal struct {
 	mutex sync.Mutex
 	path  string
+	// restartNs is the time of a restart for which no gap is recorded yet, or 0.
+	restartNs atomic.Int64
 }
 
 // NewJournal returns the journal in an issuer's data directory.
@@ -49,13 +52,30 @@ func NewJournal(directory string, clusterID wire.Digest) *Journal {
 	return &Journal{path: filepath.Join(directory, fmt.Sprintf("withdrawals-%.16s", clusterID.String()))}
 }
 
-// RecordStart notes that the journal is complete from now on. One that has started earlier has missed the withdrawals
-// while its issuer was stopped.
+// RecordStart notes that the journal is complete from now on. For one that has started earlier, see recordDowntime.
 func (j *Journal) RecordStart(now time.Time) error {
 	if status, err := os.Stat(j.path); err == nil && status.Size() > 0 {
-		return j.recordGap(now)
+		j.restartNs.Store(now.UnixNano())
+		return nil
 	}
 	return j.AppendEntry(&wire.JournalEntry{TimeNs: now.UnixNano()})
+}
+
+// recordDowntime records the gap before a restart, once the cluster has answered. An issuer that starts again beside a
+// cluster that never does, as after a power failure, knows no more than one that stays stopped until the restore.
+func (s *service) recordDowntime() {
+	restartNs := s.journal.restartNs.Load()
+	if restartNs != 0 && s.recordGap(time.Unix(0, restartNs)) {
+		s.journal.restartNs.Store(0)
+	}
+}
+
+func (s *service) recordGap(now time.Time) (isRecorded bool) {
+	err := s.journal.recordGap(now)
+	if err != nil {
+		s.logger.Error("cannot record a gap in the journal of withdrawals", "error", err)
+	}
+	return err == nil
 }
 
 // recordGap notes that the journal may lack a withdrawal that was saved up to now. It keeps only the latest such time.
@@ -148,7 +168,6 @@ func (j *Journal) ReadEntries(since time.Time) (entries []*wire.JournalEntry, is
 
 // startJournal only logs a failure, because an issuer must start on a full disk. A restore then finds no start.
 func (s *service) startJournal() {
-	s.journal = NewJournal(s.settings.DataDirectory, s.clusterID)
 	if err := s.journal.RecordStart(time.Now()); err != nil {
 		s.logger.Error("cannot start the journal of withdrawals", "error", err)
 	}
@@ -166,9 +185,7 @@ func (c *call) journalWithdrawals(ctx context.Context, entry *wire.JournalEntry)
 	}
 	err := c.appendAuthorizedChanges(ctx, entry)
 	if err != nil || len(entry.Changes) < changeCount {
-		if gapErr := c.journal.recordGap(time.Now()); gapErr != nil {
-			c.logger.Error("cannot record a gap in the journal of withdrawals", "error", gapErr)
-		}
+		c.recordGap(time.Now())
 	}
 	if err != nil {
 		return nil, err

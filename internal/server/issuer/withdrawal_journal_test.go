@@ -61,8 +61,12 @@ func TestJournalIsIncompleteAfterItMayHaveMissedWithdrawal(t *testing.T) {
 	}
 	for name, missWithdrawal := range map[string]func(){
 		"restart": func() {
+			stopTime := time.Now()
 			f.stopService()
 			f.startService(maxConnectionCount)
+			require.True(t, isCompleteSince(stopTime), "the cluster may have stopped before the issuer")
+			_, err := f.service.readOwnWrappingKeys(t.Context())
+			require.NoError(t, err)
 		},
 		"refusal": func() {
 			changes := []*wire.TrustChange{{Kind: wire.TrustKind_TRUST_KIND_BLOCK, Namespace: "org1/default"}}

@@ -49,6 +49,7 @@ func (s *service) readOwnWrappingKeys(ctx context.Context) (*wire.QueryResult, e
 	if err != nil {
 		return nil, fmt.Errorf("%w: read the company's wrapping key: %w", issuerapi.ErrUnavailable, err)
 	}
+	s.recordDowntime()
 	// The cluster admits no issuer of a candidate either, but that must still certify its replica.
 	isRevoked := result.GetCode() == wire.Code_CODE_NOT_ADMITTED && wasVoter && s.getLatestMembers().IsVoter(s.member)
 	if wasRevoked := s.isRevoked.Swap(isRevoked); isRevoked && !wasRevoked {
