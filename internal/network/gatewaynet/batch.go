@@ -17,6 +17,8 @@ const (
 	// A batch ends once it has fullBatchBytes.
 	fullBatchBytes = 48 << 10
 	maxBatchBytes  = fullBatchBytes + 2*channel.MaxRoutedBodyBytes
+	// maxDecodedPacketCount bounds the packets that a reader holds. A decoded one has up to 12 times its encoded size.
+	maxDecodedPacketCount = 1024
 
 	// A connection is congested above congestedBytes in its own queue, or while many routes wait for their turn.
 	congestedBytes           = 32 << 10
@@ -37,10 +39,12 @@ const (
 // HostOptions are the limits of a host's connection at the gateway.
 var HostOptions = transport.Options{MaxFrameBytes: maxBatchBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 2 * maxBatchBytes}
 
-// linkOptions are the limits of both ends of a link.
-var linkOptions = transport.Options{
-	MaxFrameBytes: wire.MaxReplicaMessageBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 2 * maxBatchBytes,
-	KeepaliveInterval: 250 * time.Millisecond, IdleTimeout: 3 * time.Second,
+// buildLinkOptions returns the limits of the end of a link that receives batches of up to maxFrameBytes.
+func buildLinkOptions(maxFrameBytes int) transport.Options {
+	return transport.Options{
+		MaxFrameBytes: maxFrameBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 2 * maxBatchBytes,
+		KeepaliveInterval: 250 * time.Millisecond, IdleTimeout: 3 * time.Second,
+	}
 }
 
 // frameConn is a *transport.Conn or a *stripe.Link.
@@ -199,8 +203,8 @@ func (c *PacketConn) handleTimer() {
 // Close closes the connection.
 func (c *PacketConn) Close() { c.conn.Close() }
 
-// ReceiveBatches calls handle with the packets of each batch, which it must not retain. It closes the connection and
-// returns the cause once that has ended or handle has returned an error.
+// ReceiveBatches calls handle with the packets of each batch, at most maxDecodedPacketCount at a time, which it must
+// not retain. It closes the connection and returns the cause once that has ended or handle has returned an error.
 func (c *PacketConn) ReceiveBatches(handle func(packets []channel.Packet) error) error {
 	defer c.Close()
 	var buffer []byte
@@ -213,23 +217,32 @@ func (c *PacketConn) ReceiveBatches(handle func(packets []channel.Packet) error)
 			buffer = nil
 		}
 		for len(batch) > 0 && err == nil {
-			var packet channel.Packet
-			packet, batch, err = channel.CutPacket(batch)
-			if packets = append(packets, packet); packet.Kind == channel.ClosePacket {
-				c.mutex.Lock()
-				c.bulk.dropRoute(packet.Address)
-				c.mutex.Unlock()
+			if packets, batch, err = c.cutPackets(packets[:0], batch); err == nil {
+				err = handle(packets)
 			}
-		}
-		if err == nil {
-			err = handle(packets)
+			clear(packets)
 		}
 		if err != nil {
 			return err
 		}
-		if clear(packets); c.getRoundTrip == nil && cap(packets) > wire.MaxMemberCount {
+		if c.getRoundTrip == nil && cap(packets) > wire.MaxMemberCount {
 			packets = nil
 		}
-		packets = packets[:0]
 	}
+}
+
+// cutPackets appends the first packets of batch to packets, up to maxDecodedPacketCount.
+func (c *PacketConn) cutPackets(packets []channel.Packet, batch []byte) (_ []channel.Packet, rest []byte, err error) {
+	for len(batch) > 0 && len(packets) < maxDecodedPacketCount {
+		var packet channel.Packet
+		if packet, batch, err = channel.CutPacket(batch); err != nil {
+			return nil, nil, err
+		}
+		if packets = append(packets, packet); packet.Kind == channel.ClosePacket {
+			c.mutex.Lock()
+			c.bulk.dropRoute(packet.Address)
+			c.mutex.Unlock()
+		}
+	}
+	return packets, batch, nil
 }

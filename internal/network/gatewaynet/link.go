@@ -39,7 +39,7 @@ func AcceptLink(conn *transport.Conn, stripes *stripe.Registry, refusal error) *
 		return nil
 	}
 	_ = conn.Send(&wire.LinkResponse{IsAccepted: true}) // The first read finds a closed connection.
-	conn.SetOptions(linkOptions)
+	conn.SetOptions(buildLinkOptions(maxBatchBytes))
 	return newLinkConn(stripes.UpgradeAccepted(conn))
 }
 
@@ -92,7 +92,7 @@ func (g *Gateway) dialLink(ctx context.Context, members *membership.MemberList, 
 		conn.Close()
 		return nil, err
 	}
-	conn.SetOptions(linkOptions)
+	conn.SetOptions(buildLinkOptions(wire.MaxReplicaMessageBytes)) // A step of the member list can exceed a batch.
 	return newLinkConn(stripe.UpgradeDialed(conn, dial)), nil
 }
 
