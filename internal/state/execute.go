@@ -293,6 +293,9 @@ func (e *executor) executeRequest(body *wire.RequestBody) []byte {
 	if result.Code == wire.Code_CODE_DENIED {
 		e.addDeniedWrite(body, int(result.FailedOperationIndex))
 	}
+	if len(body.MembershipCommand) == 0 && result.Code != wire.Code_CODE_OK && !e.chargeRefusedWrite() {
+		return encodeUnrecorded(wire.Code_CODE_RATE_LIMITED)
+	}
 	result.IsRecorded, result.Sequence, result.Index = true, e.head.Sequence, e.requestIndex
 	encoded := e.resultBytes.encodeRecord(result)
 	e.addOutcome(id, digest, encoded, body.DeadlineNs)

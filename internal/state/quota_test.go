@@ -113,8 +113,10 @@ func TestCertificatesOfSignersTakeBoundedSpace(t *testing.T) {
 	})...)
 	require.Less(t, f.countRecords(tableTimer)-timerCount, 10, "the certificates of one key share a timer")
 
-	results := f.executeBlock(signRequests(func(int) pkitest.Key { return f.issueKey(1, pki.RoleWorkload, name) })...)
-	require.True(t, results[len(results)-1].IsRecorded, "a request that carries its chain needs no record")
+	f.executeBlock(signRequests(func(int) pkitest.Key { return f.issueKey(1, pki.RoleWorkload, name) })...)
+	f.advanceTime(time.Second) // Those refusals have used up the rate of outcomes.
+	results := f.executeBlock(f.signTransaction(f.issueKey(1, pki.RoleWorkload, name), buildPurge(testKey)))
+	require.True(t, results[0].IsRecorded, "a request that carries its chain needs no record")
 	require.LessOrEqual(t, f.countRecords(tableSigner)-recordCount, minSignerQuota/computeRecordBytes(name))
 
 	f.advanceTime(48 * time.Hour)

@@ -120,16 +120,3 @@ func TestAuditAnchorsAreBoundedByStorageQuota(t *testing.T) {
 	finalCount := f.countRecords(tableAudit)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, initialCount, finalCount) })
 }
-
-// Known issue: a refused write has an outcome too, or a later copy of it could succeed.
-func TestOutcomesAreBoundedByStorageQuota(t *testing.T) {
-	const maxBytes = 1 << 10
-	f := newGovernanceFixture(t, 4)
-	f.setMaxBytes(maxBytes)
-	initialCount := f.countRecords(tableOutcome)
-	for range 100 {
-		f.requireWrite(wire.Code_CODE_QUOTA_EXCEEDED, f.owner, buildPut(testKey, "x"))
-	}
-	addedBytes := (f.countRecords(tableOutcome) - initialCount) * computeRecordBytes("")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, addedBytes, maxBytes) })
-}

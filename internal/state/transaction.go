@@ -69,6 +69,9 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 			}
 			code = meter.checkLimits(index)
 		}
+		if code == wire.Code_CODE_OK && index == len(results)-1 && !e.chargeSavedWrite(operations, e.changes[changeCount:]) {
+			code = wire.Code_CODE_RATE_LIMITED
+		}
 		if code != wire.Code_CODE_OK {
 			meter.restoreUsage()
 			e.dataKeyUses = e.dataKeyUses[:e.initialUseCount]

@@ -305,10 +305,12 @@ type UsageRecord struct {
 	WorkloadCredit       *WorkCredit `protobuf:"bytes,21,opt,name=workload_credit,json=workloadCredit,proto3" json:"workload_credit,omitempty"`
 	OperatorCredit       *WorkCredit `protobuf:"bytes,22,opt,name=operator_credit,json=operatorCredit,proto3" json:"operator_credit,omitempty"`
 	// Each of these has a quota of its own, and counts from rules revision 3 on.
-	RevocationByteCount     int64 `protobuf:"varint,30,opt,name=revocation_byte_count,json=revocationByteCount,proto3" json:"revocation_byte_count,omitempty"`
-	ReservedRevocationCount int64 `protobuf:"varint,31,opt,name=reserved_revocation_count,json=reservedRevocationCount,proto3" json:"reserved_revocation_count,omitempty"` // Of certificates under the root, beyond the quota of revocations.
-	PurgeByteCount          int64 `protobuf:"varint,32,opt,name=purge_byte_count,json=purgeByteCount,proto3" json:"purge_byte_count,omitempty"`                            // Of the PurgeRecords of hash buckets.
-	TombstoneByteCount      int64 `protobuf:"varint,40,opt,name=tombstone_byte_count,json=tombstoneByteCount,proto3" json:"tombstone_byte_count,omitempty"`                // Of tombstones and their timers, from rules revision 4 on.
+	RevocationByteCount     int64           `protobuf:"varint,30,opt,name=revocation_byte_count,json=revocationByteCount,proto3" json:"revocation_byte_count,omitempty"`
+	ReservedRevocationCount int64           `protobuf:"varint,31,opt,name=reserved_revocation_count,json=reservedRevocationCount,proto3" json:"reserved_revocation_count,omitempty"` // Of certificates under the root, beyond the quota of revocations.
+	PurgeByteCount          int64           `protobuf:"varint,32,opt,name=purge_byte_count,json=purgeByteCount,proto3" json:"purge_byte_count,omitempty"`                            // Of the PurgeRecords of hash buckets.
+	TombstoneByteCount      int64           `protobuf:"varint,40,opt,name=tombstone_byte_count,json=tombstoneByteCount,proto3" json:"tombstone_byte_count,omitempty"`                // Of tombstones and their timers, from rules revision 4 on.
+	WorkloadTransient       *TransientUsage `protobuf:"bytes,41,opt,name=workload_transient,json=workloadTransient,proto3" json:"workload_transient,omitempty"`
+	OperatorTransient       *TransientUsage `protobuf:"bytes,42,opt,name=operator_transient,json=operatorTransient,proto3" json:"operator_transient,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -441,6 +443,73 @@ func (x *UsageRecord) GetTombstoneByteCount() int64 {
 	return 0
 }
 
+func (x *UsageRecord) GetWorkloadTransient() *TransientUsage {
+	if x != nil {
+		return x.WorkloadTransient
+	}
+	return nil
+}
+
+func (x *UsageRecord) GetOperatorTransient() *TransientUsage {
+	if x != nil {
+		return x.OperatorTransient
+	}
+	return nil
+}
+
+// TransientUsage holds the log times at which the token buckets for outcomes and changes are full again.
+type TransientUsage struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	SavedRefillTimeNs   int64                  `protobuf:"varint,1,opt,name=saved_refill_time_ns,json=savedRefillTimeNs,proto3" json:"saved_refill_time_ns,omitempty"`
+	RefusedRefillTimeNs int64                  `protobuf:"varint,2,opt,name=refused_refill_time_ns,json=refusedRefillTimeNs,proto3" json:"refused_refill_time_ns,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *TransientUsage) Reset() {
+	*x = TransientUsage{}
+	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransientUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransientUsage) ProtoMessage() {}
+
+func (x *TransientUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransientUsage.ProtoReflect.Descriptor instead.
+func (*TransientUsage) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TransientUsage) GetSavedRefillTimeNs() int64 {
+	if x != nil {
+		return x.SavedRefillTimeNs
+	}
+	return 0
+}
+
+func (x *TransientUsage) GetRefusedRefillTimeNs() int64 {
+	if x != nil {
+		return x.RefusedRefillTimeNs
+	}
+	return 0
+}
+
 // WorkCredit is the part of a token bucket's debt that blocks have covered ahead of log time.
 type WorkCredit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -452,7 +521,7 @@ type WorkCredit struct {
 
 func (x *WorkCredit) Reset() {
 	*x = WorkCredit{}
-	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	mi := &file_heptad_v1_quota_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +533,7 @@ func (x *WorkCredit) String() string {
 func (*WorkCredit) ProtoMessage() {}
 
 func (x *WorkCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	mi := &file_heptad_v1_quota_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +546,7 @@ func (x *WorkCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkCredit.ProtoReflect.Descriptor instead.
 func (*WorkCredit) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WorkCredit) GetCreditNs() int64 {
@@ -520,7 +589,7 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\x122\n" +
 	"\x15revocation_byte_count\x18\n" +
 	" \x01(\x03R\x13revocationByteCount\x120\n" +
-	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xaa\x05\n" +
+	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xbe\x06\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -536,7 +605,12 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x15revocation_byte_count\x18\x1e \x01(\x03R\x13revocationByteCount\x12:\n" +
 	"\x19reserved_revocation_count\x18\x1f \x01(\x03R\x17reservedRevocationCount\x12(\n" +
 	"\x10purge_byte_count\x18  \x01(\x03R\x0epurgeByteCount\x120\n" +
-	"\x14tombstone_byte_count\x18( \x01(\x03R\x12tombstoneByteCount\"E\n" +
+	"\x14tombstone_byte_count\x18( \x01(\x03R\x12tombstoneByteCount\x12H\n" +
+	"\x12workload_transient\x18) \x01(\v2\x19.heptad.v1.TransientUsageR\x11workloadTransient\x12H\n" +
+	"\x12operator_transient\x18* \x01(\v2\x19.heptad.v1.TransientUsageR\x11operatorTransient\"v\n" +
+	"\x0eTransientUsage\x12/\n" +
+	"\x14saved_refill_time_ns\x18\x01 \x01(\x03R\x11savedRefillTimeNs\x123\n" +
+	"\x16refused_refill_time_ns\x18\x02 \x01(\x03R\x13refusedRefillTimeNs\"E\n" +
 	"\n" +
 	"WorkCredit\x12\x1b\n" +
 	"\tcredit_ns\x18\x01 \x01(\x03R\bcreditNs\x12\x1a\n" +
@@ -554,26 +628,29 @@ func file_heptad_v1_quota_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_quota_proto_rawDescData
 }
 
-var file_heptad_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_heptad_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_heptad_v1_quota_proto_goTypes = []any{
-	(*Quota)(nil),       // 0: heptad.v1.Quota
-	(*SetQuota)(nil),    // 1: heptad.v1.SetQuota
-	(*QuotaQuery)(nil),  // 2: heptad.v1.QuotaQuery
-	(*QuotaStatus)(nil), // 3: heptad.v1.QuotaStatus
-	(*UsageRecord)(nil), // 4: heptad.v1.UsageRecord
-	(*WorkCredit)(nil),  // 5: heptad.v1.WorkCredit
+	(*Quota)(nil),          // 0: heptad.v1.Quota
+	(*SetQuota)(nil),       // 1: heptad.v1.SetQuota
+	(*QuotaQuery)(nil),     // 2: heptad.v1.QuotaQuery
+	(*QuotaStatus)(nil),    // 3: heptad.v1.QuotaStatus
+	(*UsageRecord)(nil),    // 4: heptad.v1.UsageRecord
+	(*TransientUsage)(nil), // 5: heptad.v1.TransientUsage
+	(*WorkCredit)(nil),     // 6: heptad.v1.WorkCredit
 }
 var file_heptad_v1_quota_proto_depIdxs = []int32{
 	0, // 0: heptad.v1.SetQuota.quota:type_name -> heptad.v1.Quota
 	0, // 1: heptad.v1.QuotaStatus.quota:type_name -> heptad.v1.Quota
 	0, // 2: heptad.v1.UsageRecord.quota:type_name -> heptad.v1.Quota
-	5, // 3: heptad.v1.UsageRecord.workload_credit:type_name -> heptad.v1.WorkCredit
-	5, // 4: heptad.v1.UsageRecord.operator_credit:type_name -> heptad.v1.WorkCredit
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: heptad.v1.UsageRecord.workload_credit:type_name -> heptad.v1.WorkCredit
+	6, // 4: heptad.v1.UsageRecord.operator_credit:type_name -> heptad.v1.WorkCredit
+	5, // 5: heptad.v1.UsageRecord.workload_transient:type_name -> heptad.v1.TransientUsage
+	5, // 6: heptad.v1.UsageRecord.operator_transient:type_name -> heptad.v1.TransientUsage
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_quota_proto_init() }
@@ -587,7 +664,7 @@ func file_heptad_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_quota_proto_rawDesc), len(file_heptad_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

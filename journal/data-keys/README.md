@@ -42,3 +42,10 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1469-nobody-rewrapped-a-removed-companys-namespaces](1469-nobody-rewrapped-a-removed-companys-namespaces.md) | Nobody rewrapped a removed company's namespaces |
 | [1470-a-returned-owner-could-not-get-its-wraps](1470-a-returned-owner-could-not-get-its-wraps.md) | A returned owner could not get its wraps |
 | [1496-put-during-the-deletion-of-its-scope](1496-put-during-the-deletion-of-its-scope.md) | A put failed while its empty scope was deleted |
+| [1471-kv-restore-could-not-use-the-recovery-key](1471-kv-restore-could-not-use-the-recovery-key.md) | `kv restore` could not use the recovery key |
+| [1472-a-rollback-undeleted-a-version-that-it-could-not-read](1472-a-rollback-undeleted-a-version-that-it-could-not-read.md) | A rollback undeleted a version that it could not read |
+| [1473-flags-missed-an-interrupted-grant](1473-flags-missed-an-interrupted-grant.md) | Stored flags missed an interrupted grant |
+| [1474-an-undeleted-value-stayed-under-an-outer-key](1474-an-undeleted-value-stayed-under-an-outer-key.md) | An undeleted value stayed under an outer key |
+| [1475-a-new-grant-kept-wraps-to-a-lost-key](1475-a-new-grant-kept-wraps-to-a-lost-key.md) | A new grant kept wraps to a lost key |
+| [1476-a-block-withheld-keys-from-allowed-groups](1476-a-block-withheld-keys-from-allowed-groups.md) | A block withheld data keys from allowed groups |
+| [1477-a-put-used-a-key-of-a-deleted-namespace](1477-a-put-used-a-key-of-a-deleted-namespace.md) | A put used a data key of a deleted namespace |

@@ -23,3 +23,4 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1413-barrier-without-stripes](1413-barrier-without-stripes.md) | A closed link with an unreached barrier kept its slot |
 | [1414-attempts-of-a-reconnecting-gateway](1414-attempts-of-a-reconnecting-gateway.md) | A gateway gained a handshake with each new connection |
 | [1416-copies-on-slow-links](1416-copies-on-slow-links.md) | Open: a very slow link carries too many copies of a large value |
+| [1590-batches-of-short-packets](1590-batches-of-short-packets.md) | A batch of short packets took 12 times its size in a replica's memory |

@@ -66,3 +66,6 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1550-journals-that-missed-a-withdrawal](1550-journals-that-missed-a-withdrawal.md) | A journal that had missed a withdrawal counted as complete |
 | [1551-source-ahead-of-every-survivor](1551-source-ahead-of-every-survivor.md) | No survivor could check a source that was ahead of them all |
 | [1440-unverified-chain-in-a-backup](1440-unverified-chain-in-a-backup.md) | One liar made `backup create` fail |
+| [1552-second-loss-before-the-first-backup](1552-second-loss-before-the-first-backup.md) | A restored cluster that lost its disks before its first backup had no source |
+| [1553-false-block-in-a-recreated-namespace](1553-false-block-in-a-recreated-namespace.md) | A lagging disk blocked a principal in a recreated namespace |
+| [1554-the-runbooks-as-a-state-machine](1554-the-runbooks-as-a-state-machine.md) | The runbooks as a state machine |

@@ -39,3 +39,5 @@ Execution, quotas, expiry and rules revisions. [The main index](../README.md) li
 | [1493-truncated-times-of-versions](1493-truncated-times-of-versions.md) | A rollback to a printed time chose the version before it |
 | [1495-deletion-of-a-large-namespace](1495-deletion-of-a-large-namespace.md) | A refused deletion had removed the namespace's grants |
 | [1497-races-of-the-version-count](1497-races-of-the-version-count.md) | The count of versions before the switch had three gaps |
+| [1441-outcomes-and-changes-outside-the-quota](1441-outcomes-and-changes-outside-the-quota.md) | Outcomes and the change log counted toward no quota (`triage-12`) |
+| [1501-estimated-expiry-before-the-switch](1501-estimated-expiry-before-the-switch.md) | A rollback took an estimated expiry for a fact |

@@ -29,3 +29,4 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [1451-retries-for-every-unreadable-value](1451-retries-for-every-unreadable-value.md) | The repair of an unreadable range took 0.8 s per value |
 | [1452-reopening-reset-counters-and-needed-the-issuer](1452-reopening-reset-counters-and-needed-the-issuer.md) | A reopening reset the damage counters, and needed the issuer |
 | [1454-read-errors-of-the-file-system](1454-read-errors-of-the-file-system.md) | Only EIO counted as damage |
+| [1455-two-checkpoints-with-one-sequence](1455-two-checkpoints-with-one-sequence.md) | A replaced checkpoint stayed pinned beside its replacement |

@@ -130,6 +130,8 @@ const (
 const (
 	// TombstoneQuota: the records that purges leave count against a quota, beyond which no key is created.
 	TombstoneQuota = Feature(Revision4)
+	// TransientQuota: the outcomes and changes that a company's writes leave are bounded by its storage quota.
+	TransientQuota = Feature(Revision4)
 	// RequiredRecipients: an unconfirmed company's scopes accept no put or install, and every data key has a wrap.
 	RequiredRecipients = Feature(Revision4)
 	// UnprunedCopies: a put that keeps versions fails at the limit of versions.
