@@ -8,7 +8,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -119,7 +118,10 @@ func (a *adversary) forgeChild(sequence, epochNumber uint64) *operation.Block {
 	}
 	child := a.forgedChildren[parent.block.Digest]
 	if child == nil || child.Epoch != epochNumber {
-		child = operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: epochNumber, Sequence: sequence + 1, Parent: parent.block.Digest, Time: parent.block.Time + 1}, nil)
+		child = operation.NewBlock(operation.BlockHeader{
+			Rules: a.simulation.options.getRules(), Epoch: epochNumber, Sequence: sequence + 1, Parent: parent.block.Digest,
+			Time: parent.block.Time + 1,
+		}, nil)
 		a.forgedChildren[parent.block.Digest], a.forgedDigests[child.Sequence] = child, child.Digest
 		a.forgedBlocks[child.Digest] = child
 	}
@@ -138,7 +140,10 @@ func (a *adversary) forgeSnapshot(liar int) *mvcc.Snapshot {
 	for err == nil && s.ledger.getSequence() < machine.GetHead().Sequence+maxBlockCount {
 		var execution *state.Execution
 		head := machine.GetHead()
-		execution, err = machine.Execute(operation.NewBlock(operation.BlockHeader{Rules: rules.Current, Epoch: head.Epoch.Number, Sequence: head.Sequence + 1, Parent: head.Digest, Time: head.Time}, nil))
+		execution, err = machine.Execute(operation.NewBlock(operation.BlockHeader{
+			Rules: a.simulation.options.getRules(), Epoch: head.Epoch.Number, Sequence: head.Sequence + 1,
+			Parent: head.Digest, Time: head.Time,
+		}, nil))
 		if err == nil && execution.Checkpoint != nil {
 			if a.forgedSnapshot, err = execution.Checkpoint.Persist(); execution.Head.Sequence > s.ledger.getSequence()+16 {
 				break

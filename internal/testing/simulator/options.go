@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 )
 
 // Options defines one simulation. DefaultOptions and DrawOptions return complete values.
@@ -62,6 +63,8 @@ type Options struct {
 	FaultDuration time.Duration
 	// HasRestore adds the grant workload, and after FaultDuration restores the cluster to an earlier state.
 	HasRestore bool
+	// HasBaseRules selects a cluster that has not switched to a later protocol version.
+	HasBaseRules bool
 	// FaultInterval is the mean time between untriggered faults.
 	FaultInterval time.Duration
 	// MemberListInterval, if not zero, is the time between attempts to change the member list.
@@ -165,6 +168,13 @@ func DrawOptions(seed uint64) Options {
 		options.enableRestore()
 	}
 	return options
+}
+
+func (o Options) getRules() rules.Revision {
+	if o.HasBaseRules {
+		return rules.Base
+	}
+	return rules.Current
 }
 
 // String describes the options on one line.

@@ -12,9 +12,16 @@ import (
 )
 
 func TestO3ProposalWithEarlierRulesIsNotCommitted(t *testing.T) {
+	requireOnlyRulesInForce(t, false)
+	requireOnlyRulesInForce(t, true)
+}
+
+func requireOnlyRulesInForce(t *testing.T, hasBaseRules bool) {
 	const primary, memberCount = 0, 4
+	options := DefaultOptions(memberCount)
+	options.Liars, options.HasBaseRules = []int{primary}, hasBaseRules
 	for revision := range rules.Current + 1 {
-		s := startCluster(t, memberCount, primary)
+		s := startClusterWithOptions(t, options)
 		requireSavedPut(t, s, 0)
 		dropMessages(s, func(packet Packet) bool { return packet.From == primary && !isMessageKind(packet, "status") })
 		require.NoError(t, s.RunFor(20*time.Millisecond))
@@ -26,6 +33,6 @@ func TestO3ProposalWithEarlierRulesIsNotCommitted(t *testing.T) {
 			s.Inject(Packet{From: primary, To: backup, Message: wrapProposal(s.SignBallot(primary, buildBallot(wire.Phase_PHASE_PREPARE, 0, block)), block)})
 		}
 		requireSavedPut(t, s, 0)
-		require.Equal(t, revision == rules.Current, block.Digest == s.GetCommittedBlock(block.Sequence).Digest)
+		require.Equal(t, revision == options.getRules(), block.Digest == s.GetCommittedBlock(block.Sequence).Digest)
 	}
 }

@@ -99,7 +99,10 @@ func New(options Options) *Simulation {
 	parameters := membership.NewParameters(options.RotationInterval)
 	parameters.CheckpointIntervalBlocks = options.CheckpointIntervalBlocks
 	parameters.MaxClockSkewNs = min(parameters.MaxClockSkewNs, int64(options.MaxClockSkew))
-	cluster := pkitest.NewCluster(pkitest.Options{Seed: options.Seed, MemberCount: options.MemberCount, SpareCount: options.SpareCount, Parameters: parameters})
+	cluster := pkitest.NewCluster(pkitest.Options{
+		Seed: options.Seed, MemberCount: options.MemberCount, SpareCount: options.SpareCount, Parameters: parameters,
+		HasBaseRules: options.HasBaseRules,
+	})
 	return newSimulation(options, newRandomStreams(options), cluster, mvcc.NewMemoryStore())
 }
 

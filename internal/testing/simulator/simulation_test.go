@@ -33,6 +33,15 @@ func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsBeforeSwitchOfRules(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstRestoreSeed); seed < FirstRestoreSeed+16; seed++ {
+		options := DrawOptions(seed)
+		options.HasBaseRules = true
+		require.Nil(t, RunSeed(options).Failure, "seed=%d", seed)
+	}
+}
+
 // A run with clock steps has no suspensions, so these seeds also run without them.
 func TestFixedSeedsWithoutClockSteps(t *testing.T) {
 	for seed := uint64(1); seed <= fixedSeedCount; seed++ {
