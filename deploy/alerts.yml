@@ -176,7 +176,7 @@ groups:
         expr: heptad_issuer_authority_expiry_timestamp_seconds - time() < 90 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "Run heptad company reissue with the offline root."
+          summary: "Run heptad company reissue --keep-previous with the offline root."
           runbook: docs/operations/alerts.md#heptadauthorityexpiring
       - alert: HeptadGatewayLinkDown
         expr: heptad_gateway_member_linked == 0

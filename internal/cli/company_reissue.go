@@ -21,7 +21,7 @@ func newReissueCommand() *cobra.Command {
 		Short: "Replace the credentials that the company's root signs",
 		Long: `Replace the issuer's CA and wrapping key, the replica's enrollment credential and the first operator's
 credential, for example after one expired or was lost. This needs the root key, and no running cluster.
-The next "heptad company publish-keys" revokes the previous CA and operator, so workloads enroll again.`,
+The next "heptad company publish-keys" revokes every earlier CA and first operator, so workloads enroll again.`,
 		Example: "  heptad company reissue --dir org1 --root /mnt/offline/root.pem",
 		Args:    cobra.NoArgs,
 	}
@@ -30,19 +30,29 @@ The next "heptad company publish-keys" revokes the previous CA and operator, so 
 	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
 	keepsPrevious := command.Flags().Bool("keep-previous", false,
 		"leave the previous CA and operator valid; use it only if nobody else can have their keys")
-	return setOfflineAction(command, func([]string) (message string, err error) {
-		message = fmt.Sprintf("Replaced the credentials in %s. Restart the issuer, then the replica, and run "+
+	cancelsRevocations := command.Flags().Bool("cancel-revocations", false,
+		"with --keep-previous, discard the revocations that an earlier reissue has left for publish-keys")
+	return setOfflineAction(command, func([]string) (string, error) {
+		message := fmt.Sprintf("Replaced the credentials in %s. Restart the issuer, then the replica, and run "+
 			"`heptad company publish-keys %s`.", directory, filepath.Join(directory, provisioning.DescriptionFile))
-		var unreadablePaths []string
-		if !*keepsPrevious {
+		policy := provisioning.RevokeReplaced
+		switch {
+		case *keepsPrevious && *cancelsRevocations:
+			policy = provisioning.CancelRevocations
+		case *keepsPrevious:
+			policy = provisioning.KeepReplaced
+		case *cancelsRevocations:
+			return "", newUsageError("--cancel-revocations requires --keep-previous")
+		default:
 			message += " That revokes the previous CA and operator, so enrolled workloads must enroll again."
-			if unreadablePaths, err = provisioning.ScheduleRevocations(directory, rootPath, time.Now()); err != nil {
-				return "", err
-			}
+		}
+		unreadablePaths, err := provisioning.ScheduleRevocations(directory, rootPath, policy, time.Now())
+		if err != nil {
+			return "", err
 		}
 		for _, path := range unreadablePaths {
-			message += fmt.Sprintf("\nThe previous %s is unreadable, so its key stays valid. Run `heptad company "+
-				"revoke-certificate` on a copy, or with --ca on a credential that it signed.", path)
+			message += fmt.Sprintf("\nThe previous %s is unreadable, so its key stays valid. To revoke it, run "+
+				"`heptad company revoke-certificate` on a copy, or with --ca on a credential that it signed.", path)
 		}
 		return message, provisioning.ReissueCredentials(directory, rootPath, time.Now())
 	})

@@ -19,6 +19,8 @@ const (
 	PendingWithdrawalsFile = "pending-withdrawals.bin"
 	// ConfirmedWithdrawalsDirectory holds what `restore confirm` has sent, for a further restore.
 	ConfirmedWithdrawalsDirectory = "confirmed-withdrawals"
+	// ReplacedCertificatesFile lists what `company reissue` has replaced, so that a later one can revoke it.
+	ReplacedCertificatesFile = "replaced-certificates.json"
 
 	ReplicaDataDirectory = "replica"
 	IssuerDataDirectory  = "issuer"

@@ -2,33 +2,113 @@ package provisioning
 
 import (
 	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// ScheduleRevocations lists the issuer's CA and the first operator in the description in directory, so that its
-// publication revokes them. It precedes ReissueCredentials, which overwrites them. It returns the files
-// from which it could read no certificate.
-func ScheduleRevocations(directory, rootPath string, now time.Time) (unreadablePaths []string, err error) {
+// RevocationPolicy selects what the next publication of the description revokes.
+type RevocationPolicy int
+
+const (
+	// RevokeReplaced revokes every CA and first operator that a reissue under this root has replaced.
+	RevokeReplaced RevocationPolicy = iota
+	// KeepReplaced revokes nothing, and fails while revocations are pending.
+	KeepReplaced
+	// CancelRevocations revokes nothing, and discards the pending revocations.
+	CancelRevocations
+)
+
+// ScheduleRevocations adds the issuer's CA and the first operator in directory to ReplacedCertificatesFile, and sets
+// the description's pending revocations according to policy. It precedes ReissueCredentials, which overwrites those
+// credentials. It returns the files from which it could read no certificate.
+func ScheduleRevocations(
+	directory, rootPath string, policy RevocationPolicy, now time.Time,
+) (unreadablePaths []string, err error) {
 	builder, description, err := openCompanyForNewKeys(directory, rootPath, now)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range []string{IssuerAuthorityFile, OperatorFile} {
-		chain, err := config.LoadFile(builder.getPath(name), pki.DecodeChain)
-		if err == nil {
-			_, err = x509.ParseCertificates(slices.Concat(chain.Certificates...))
-		}
-		switch {
-		case err != nil || len(chain.Certificates) == 0:
-			unreadablePaths = append(unreadablePaths, builder.getPath(name))
-		case !slices.ContainsFunc(description.PendingRevocations, chain.EqualVT):
-			description.PendingRevocations = append(description.PendingRevocations, chain)
+	descriptionPath := filepath.Join(directory, DescriptionFile)
+	if policy == KeepReplaced && len(description.PendingRevocations) > 0 {
+		return nil, fmt.Errorf("%w: an earlier reissue has left %d pending_revocations in %s; complete it with "+
+			"`heptad company publish-keys`, or add --cancel-revocations if nobody else can have those keys",
+			ErrInvalidOptions, len(description.PendingRevocations), descriptionPath)
+	}
+	chains, err := builder.loadReplacedChains()
+	if err != nil {
+		return nil, err
+	}
+	addChain := func(chain *wire.CertificateChain) {
+		if !slices.ContainsFunc(chains, chain.EqualVT) {
+			chains = append(chains, chain)
 		}
 	}
-	return unreadablePaths, config.SaveDescription(filepath.Join(directory, DescriptionFile), description)
+	for _, chain := range description.PendingRevocations {
+		addChain(chain)
+	}
+	for _, name := range []string{IssuerAuthorityFile, OperatorFile} {
+		if chain, err := config.LoadFile(builder.getPath(name), decodeParsableChain); err == nil {
+			addChain(chain)
+		} else {
+			unreadablePaths = append(unreadablePaths, builder.getPath(name))
+		}
+	}
+	if err := builder.saveReplacedChains(chains); err != nil {
+		return nil, err
+	}
+	description.PendingRevocations = nil
+	if policy == RevokeReplaced {
+		description.PendingRevocations = chains
+	}
+	return unreadablePaths, config.SaveDescription(descriptionPath, description)
+}
+
+func decodeParsableChain(encoded []byte) (*wire.CertificateChain, error) {
+	chain, err := pki.DecodeChain(encoded)
+	if err == nil {
+		_, err = x509.ParseCertificates(slices.Concat(chain.Certificates...))
+	}
+	return chain, err
+}
+
+// replacedCertificates is the content of ReplacedCertificatesFile.
+type replacedCertificates struct {
+	RootFingerprint string                   `json:"root_fingerprint"`
+	Chains          []*wire.CertificateChain `json:"chains"`
+}
+
+// loadReplacedChains omits the chains of an earlier root, whose replacement has revoked them.
+func (b *companyBuilder) loadReplacedChains() ([]*wire.CertificateChain, error) {
+	record, err := config.LoadFile(b.getPath(ReplacedCertificatesFile),
+		func(encoded []byte) (record replacedCertificates, err error) {
+			if err = json.Unmarshal(encoded, &record); err == nil && record.RootFingerprint == "" {
+				err = errors.New("root_fingerprint is required")
+			}
+			return record, err
+		})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; restore that file, or delete it and revoke the earlier CAs and operators yourself", err)
+	}
+	if record.RootFingerprint != pki.ComputeFingerprint(b.root.Certificate).String() {
+		return nil, nil
+	}
+	return record.Chains, nil
+}
+
+func (b *companyBuilder) saveReplacedChains(chains []*wire.CertificateChain) error {
+	record := replacedCertificates{RootFingerprint: pki.ComputeFingerprint(b.root.Certificate).String(), Chains: chains}
+	encoded, err := json.MarshalIndent(record, "", "  ")
+	if err != nil {
+		return err
+	}
+	return config.ReplaceFile(b.getPath(ReplacedCertificatesFile), append(encoded, '\n'), config.PublicFileMode)
 }

@@ -1,0 +1,76 @@
+package provisioning
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+)
+
+// reissueWithPolicy returns the PEM of the chains that it has replaced, and of those that are pending afterwards.
+func reissueWithPolicy(t *testing.T, directory string, policy RevocationPolicy) (replaced, pending []string) {
+	for _, name := range []string{IssuerAuthorityFile, OperatorFile} {
+		chain, err := config.LoadFile(filepath.Join(directory, name), pki.DecodeChain)
+		require.NoError(t, err)
+		replaced = append(replaced, string(pki.EncodeChain(chain)))
+	}
+	rootPath := filepath.Join(directory, RootFile)
+	_, err := ScheduleRevocations(directory, rootPath, policy, time.Now())
+	require.NoError(t, err)
+	require.NoError(t, ReissueCredentials(directory, rootPath, time.Now()))
+	description, err := LoadDescription(filepath.Join(directory, DescriptionFile))
+	require.NoError(t, err)
+	for _, chain := range description.PendingRevocations {
+		pending = append(pending, string(pki.EncodeChain(chain)))
+	}
+	return replaced, pending
+}
+
+func TestReissueRevokesAuthorityThatAnEarlierReissueKept(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	first, pending := reissueWithPolicy(t, directory, KeepReplaced)
+	require.Empty(t, pending)
+	second, pending := reissueWithPolicy(t, directory, KeepReplaced)
+	require.Empty(t, pending)
+	third, pending := reissueWithPolicy(t, directory, RevokeReplaced)
+	require.Equal(t, slices.Concat(first, second, third), pending)
+}
+
+func TestRoutineReissueLeavesNoRevocationPending(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	first, _ := reissueWithPolicy(t, directory, RevokeReplaced)
+	require.NoError(t, os.Remove(filepath.Join(directory, ReplacedCertificatesFile))) // v0.4.0 wrote none.
+	_, err := ScheduleRevocations(directory, filepath.Join(directory, RootFile), KeepReplaced, time.Now())
+	require.ErrorIs(t, err, ErrInvalidOptions)
+	require.ErrorContains(t, err, "2 pending_revocations")
+
+	second, pending := reissueWithPolicy(t, directory, CancelRevocations)
+	require.Empty(t, pending)
+	third, pending := reissueWithPolicy(t, directory, RevokeReplaced)
+	require.Equal(t, slices.Concat(first, second, third), pending)
+}
+
+func TestReissueSchedulesNoCertificateOfEarlierRoot(t *testing.T) {
+	directory, newDirectory := filepath.Dir(createCompanies(t)[0]), filepath.Join(t.TempDir(), "new-root")
+	reissueWithPolicy(t, directory, KeepReplaced)
+	require.NoError(t, CreateRoot(directory, newDirectory, nil, time.Now()))
+	require.NoError(t,
+		os.Rename(filepath.Join(directory, ReplacedCertificatesFile), filepath.Join(newDirectory, ReplacedCertificatesFile)))
+	replaced, pending := reissueWithPolicy(t, newDirectory, RevokeReplaced)
+	require.Equal(t, replaced, pending)
+}
+
+func TestReissueRefusesDamagedListOfReplacedCertificates(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	for _, content := range []string{"", "{", "{}", "null"} {
+		require.NoError(t, os.WriteFile(filepath.Join(directory, ReplacedCertificatesFile), []byte(content), 0o600))
+		_, err := ScheduleRevocations(directory, filepath.Join(directory, RootFile), RevokeReplaced, time.Now())
+		require.ErrorContains(t, err, "restore that file", "content=%q", content)
+	}
+}
