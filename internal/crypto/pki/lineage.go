@@ -93,7 +93,8 @@ func (a *Authority) Renew(previous *wire.CertificateChain, publicKey []byte, val
 		return nil, fmt.Errorf("%w: %s descends from %d earlier CAs, limit %d; enroll again", ErrNotRenewable, chain.identity.ID, len(authorities), maxEarlierAuthorityCount)
 	}
 	subject := buildLineage(GetFirstKeyFingerprint(chain.certificates[0]), authorities)
-	subject.OrganizationalUnit = append(subject.OrganizationalUnit, chain.buildFirstIssuanceUnit(validity))
+	firstIssuance := buildFirstIssuanceUnit(chain.identity.FirstIssuedUnix, validity)
+	subject.OrganizationalUnit = append(subject.OrganizationalUnit, firstIssuance)
 	if len(chain.certificates) == 1 || hasKnownOrigin(chain.certificates[0]) { // The root signs no renewal.
 		subject.OrganizationalUnit = append(subject.OrganizationalUnit, tracedUnitName)
 	}

@@ -126,14 +126,6 @@ func (c *call) checkPossession(request *wire.CertificateRequest) error {
 	return nil
 }
 
-func (c *call) issueCertificate(role pki.Role, name string, request *wire.CertificateRequest, lifetime time.Duration) (*wire.IssuerResult, error) {
-	chain, err := c.authority.Enroll(role, name, request.PublicKey, pki.NewValidity(c.now, lifetime, c.clockSkew))
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
-	}
-	return &wire.IssuerResult{Kind: &wire.IssuerResult_Chain{Chain: chain}}, nil
-}
-
 func checkBatchSize(size int) error {
 	if size == 0 || size > issuerapi.MaxBatchSize {
 		return fmt.Errorf("%w: %d entries, expected 1 to %d", issuerapi.ErrInvalid, size, issuerapi.MaxBatchSize)

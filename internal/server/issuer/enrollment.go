@@ -148,8 +148,16 @@ func (c *call) enrollWorkload(candidate enrollment, spendErr error) (*wire.Issue
 	if spendErr != nil {
 		return nil, spendErr
 	}
-	if err := c.store.spendToken(candidate.tokenID, candidate.request.PublicKey); err != nil {
+	publicKey := candidate.request.PublicKey
+	validity := pki.NewValidity(c.now, c.settings.WorkloadCertificateLifetime.Duration, c.clockSkew)
+	firstIssuedUnix, err := c.store.spendToken(candidate.tokenID, publicKey, validity.NotBefore.Unix())
+	if err != nil {
 		return nil, err
 	}
-	return c.issueCertificate(pki.RoleWorkload, candidate.workloadName, candidate.request, c.settings.WorkloadCertificateLifetime.Duration)
+	chain, err := c.authority.RepeatEnrollment(
+		pki.RoleWorkload, candidate.workloadName, publicKey, validity, firstIssuedUnix)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
+	}
+	return &wire.IssuerResult{Kind: &wire.IssuerResult_Chain{Chain: chain}}, nil
 }

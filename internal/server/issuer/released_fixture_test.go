@@ -51,7 +51,8 @@ func TestReleasedIssuerDirectoryOpensWhole(t *testing.T) {
 		creator, err := s.store.loadTokenCreator(id, name)
 		require.NoError(t, err)
 		require.Contains(t, string(creator), "spiffe://org1.example/heptad/operator/admin")
-		require.ErrorIs(t, s.store.spendToken(id, make([]byte, 32)), expectedErr)
+		_, err = s.store.spendToken(id, make([]byte, 32), 1)
+		require.ErrorIs(t, err, expectedErr)
 	}
 
 	// The upgrade has recorded the CA, so a later one ends the release's tokens.

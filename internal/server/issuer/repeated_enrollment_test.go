@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A later first issuance would escape a cutoff of revoke-issued-before between the two enrollments.
@@ -18,7 +16,17 @@ func TestRepeatedEnrollmentKeepsItsFirstIssuanceTime(t *testing.T) {
 	time.Sleep(time.Second) // The resolution of a certificate's times.
 	second, err := f.caller.Enroll(t.Context(), token, signer)
 	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
-		require.Equal(t, first.Identity.FirstIssuedUnix, second.Identity.FirstIssuedUnix)
-	})
+	require.Equal(t, first.Identity.FirstIssuedUnix, second.Identity.FirstIssuedUnix)
+	require.Greater(t, second.Identity.NotAfter, first.Identity.NotAfter)
+}
+
+func TestTokenThatEarlierReleaseSpentHasUnknownFirstIssuanceTime(t *testing.T) {
+	spentStore, id, publicKey := newFixture(t).service.store, tokenID{1}, []byte("key")
+	spentStore.mutex.Lock()
+	err := spentStore.setValue(append([]byte(spentTokenPrefix), id[:]...), publicKey, 1)
+	spentStore.mutex.Unlock()
+	require.NoError(t, err)
+	firstIssuedUnix, err := spentStore.spendToken(id, publicKey, time.Now().Unix())
+	require.NoError(t, err)
+	require.Zero(t, firstIssuedUnix)
 }

@@ -32,6 +32,7 @@ const (
 	positionKey      = "position"       // An encoded wire.WalPosition.
 	recoveryWrapsKey = "recovery-wraps" // Present once repairRecoveryWraps has finished.
 	spentTokenPrefix = "spent/"         // Followed by a tokenID. The value is the enrolled public key.
+	spendTimeSuffix  = "/time"          // Follows such a key. The value is the first NotBefore, in big-endian seconds.
 	creatorPrefix    = "creator/"       // See buildCreatorKey. The value is the operator's encoded wire.Subject.
 )
 
@@ -162,22 +163,29 @@ func (s *store) loadEnrolledKey(id tokenID) ([]byte, error) {
 	return s.getValue(append([]byte(spentTokenPrefix), id[:]...))
 }
 
-// spendToken ties a token to publicKey, unless it is tied to another key. The caller calls syncWrites
-// before it reveals a certificate.
-func (s *store) spendToken(id tokenID, publicKey []byte) error {
+// spendToken ties a token to publicKey, unless it is tied to another key. It returns notBeforeUnix of the first call,
+// or 0 if an earlier release made that call. The caller calls syncWrites before it reveals a certificate.
+func (s *store) spendToken(id tokenID, publicKey []byte, notBeforeUnix int64) (firstIssuedUnix int64, err error) {
 	key := append([]byte(spentTokenPrefix), id[:]...)
+	timeKey := slices.Concat(key, []byte(spendTimeSuffix))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch enrolledKey, err := s.getValue(key); {
 	case err != nil:
-		return err
+		return 0, err
 	case enrolledKey == nil:
-		return s.setValue(key, publicKey, 1)
+		return notBeforeUnix, s.commitBatch(2, func(batch *pebble.Batch) error {
+			encodedTime := binary.BigEndian.AppendUint64(nil, uint64(notBeforeUnix))
+			return errors.Join(batch.Set(key, publicKey, nil), batch.Set(timeKey, encodedTime, nil))
+		})
 	case !bytes.Equal(enrolledKey, publicKey):
-		return errSpentToken
-	default:
-		return nil
+		return 0, errSpentToken
 	}
+	encodedTime, err := s.getValue(timeKey)
+	if encodedTime != nil {
+		_, err = binary.Decode(encodedTime, binary.BigEndian, &firstIssuedUnix)
+	}
+	return firstIssuedUnix, err
 }
 
 // countTokenRecords reads all records from startKey to before endKey. Nil is unbounded.

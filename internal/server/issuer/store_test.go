@@ -69,7 +69,8 @@ func TestDamagedStoreNeverForgetsSpentTokenOrPosition(t *testing.T) {
 	ids := make([]tokenID, 4)
 	for index := range ids {
 		rand.Read(ids[index][:])
-		require.NoError(t, original.spendToken(ids[index], []byte("first key")))
+		_, err := original.spendToken(ids[index], []byte("first key"), 1)
+		require.NoError(t, err)
 		_, err = original.raisePosition(&wire.WalPosition{RecordIndex: uint64(index + 1)})
 		require.NoError(t, err)
 		if index < 2 { // The other records stay in the log.
@@ -88,7 +89,8 @@ func TestDamagedStoreNeverForgetsSpentTokenOrPosition(t *testing.T) {
 			return
 		}
 		for _, id := range ids {
-			require.ErrorIs(t, reopened.spendToken(id, []byte("second key")), issuerapi.ErrDenied, "file=%s offset=%d", name, offset)
+			_, err := reopened.spendToken(id, []byte("second key"), 1)
+			require.ErrorIs(t, err, issuerapi.ErrDenied, "file=%s offset=%d", name, offset)
 		}
 		position, err := reopened.raisePosition(&wire.WalPosition{})
 		require.NoError(t, err)
