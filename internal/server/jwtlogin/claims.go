@@ -39,6 +39,17 @@ func (c claimSet) findClaim(name string) any {
 	return value
 }
 
+// isDistributed reports whether another source holds the claim, or the claim that a JSON Pointer starts with
+// (OpenID Connect Core 1.0, section 5.6.2).
+func (c claimSet) isDistributed(name string) bool {
+	if pointer, isPointer := strings.CutPrefix(name, "/"); isPointer {
+		outerName, _, _ := strings.Cut(pointer, "/")
+		name = pointerUnescaper.Replace(outerName)
+	}
+	sources, _ := c["_claim_names"].(map[string]any)
+	return sources[name] != nil
+}
+
 // listElements returns the elements of an array, or else value alone.
 func listElements(value any) []any {
 	if elements, isArray := value.([]any); isArray {

@@ -1,6 +1,7 @@
 package jwtlogin
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,25 +24,39 @@ func parseGroupTemplate(text string) (groupTemplate, error) {
 }
 
 // buildNames returns one group for each element of the claim. It skips an element that yields no valid name,
-// which no grant can name either.
-func (t groupTemplate) buildNames(claims claimSet) (names []string) {
+// which no grant or block can name either. It fails if the groups are unknown, because one of them may be blocked.
+func (t groupTemplate) buildNames(claims claimSet) (names []string, err error) {
 	if t.claimName == "" {
-		return []string{t.prefix}
+		return []string{t.prefix}, nil
 	}
-	for _, element := range listElements(claims.findClaim(t.claimName)) {
+	if claims.isDistributed(t.claimName) {
+		return nil, fmt.Errorf("the rule's groups use the claim %q, which the JWT only names in _claim_names; "+
+			"have the provider send fewer groups", t.claimName)
+	}
+	claim := claims.findClaim(t.claimName)
+	switch claim.(type) {
+	case []any, string, json.Number:
+	default:
+		return nil, fmt.Errorf("the rule's groups need the claim %q as an array, a string or a number; "+
+			"request its scope, and give a subject without groups one at the provider", t.claimName)
+	}
+	for _, element := range listElements(claim) {
 		value, err := claims.escapeValue(t.claimName, element)
 		name := t.prefix + strings.TrimPrefix(value, "/") + t.suffix // Keycloak's groups are absolute paths.
 		if err == nil && pki.CheckGroupName(name) == nil {
 			names = append(names, name)
 		}
 	}
-	return names
+	return names, claims.checkEmailVerified(t.claimName)
 }
 
 // buildGroups returns the sorted groups that the rule gives a token with claims.
 func (r *rule) buildGroups(claims claimSet) (groups []string, err error) {
 	for _, template := range r.groupTemplates {
-		names := template.buildNames(claims)
+		names, err := template.buildNames(claims)
+		if err != nil {
+			return nil, err
+		}
 		if template.claimName != "" && r.settings.AllowedGroups != nil {
 			names = slices.DeleteFunc(names, func(name string) bool { return !r.allowsGroup(name) })
 		}

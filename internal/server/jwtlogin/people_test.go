@@ -81,9 +81,9 @@ func TestGroupsComeOnlyFromTheRulesTemplates(t *testing.T) {
 		templates, allowed, expected []string
 		claim                        any
 	}{
-		"no template":  {claim: []any{"sre"}},
-		"absent claim": {templates: []string{"staff", "{groups}"}, expected: []string{"staff"}},
-		"string":       {templates: []string{"team/{groups}"}, claim: "sre", expected: []string{"team/sre"}},
+		"no template": {claim: []any{"sre"}},
+		"empty array": {templates: []string{"staff", "{groups}"}, claim: []any{}, expected: []string{"staff"}},
+		"string":      {templates: []string{"team/{groups}"}, claim: "sre", expected: []string{"team/sre"}},
 		"array": {
 			templates: []string{"{groups}"}, claim: []any{"sre", "/eng/db", "Domain Admins", "sre", 7, "../x", "", nil, "é"},
 			expected: []string{"7", "Domain._space_.Admins", "eng/db", "sre"},
