@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,10 @@ const (
 	// reencryptionBatchBytes unless it has only one.
 	reencryptionBatchSize  = 128
 	reencryptionBatchBytes = 256 << 10
+	// copyRequestCount is what one value costs: its get, its key check, and under protocol version 1 its metadata.
+	copyRequestCount = 3
+	// minRequestsPerSecond is the lowest quota.
+	minRequestsPerSecond = 10
 )
 
 var errValuePredatesGrant = fmt.Errorf("%w: the value predates the grant, which its owner must repeat", ErrDataKey)
@@ -140,12 +145,15 @@ type reencryption struct {
 	isDryRun bool
 	// failsAtFirstCopy saves nothing, and returns errValuePredatesGrant if there is a value to save.
 	failsAtFirstCopy bool
+	// maxBatchSize is 0 until the quota is read.
+	maxBatchSize int
 }
 
 func (r *reencryption) saveValues(ctx context.Context) error {
 	if !strings.HasSuffix(r.scope, "/") {
 		return r.saveKeys(ctx, []string{r.scope})
 	}
+	var limitErr error
 	for options := (ListOptions{IsRecursive: true}); ; {
 		var page Page
 		if err := r.runBatch(ctx, func(ctx context.Context) (err error) {
@@ -154,8 +162,12 @@ func (r *reencryption) saveValues(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		if err := r.saveKeys(ctx, page.Names); err != nil || page.NextAfter == "" {
+		err := r.saveKeys(ctx, page.Names)
+		if err != nil && !errors.Is(err, errTooManyVersions) {
 			return err
+		}
+		if limitErr = cmp.Or(limitErr, err); page.NextAfter == "" {
+			return limitErr
 		}
 		options.After = page.NextAfter
 	}
@@ -167,9 +179,31 @@ func (r *reencryption) runBatch(ctx context.Context, run func(ctx context.Contex
 	return r.retries.RunRequest(ctx, 0, ErrRateLimited, func() error { return run(ctx) })
 }
 
-// saveKeys halves a batch that is too large.
+// computeBatchSize fits a batch's reads into one second of the company's request rate. A larger batch could exceed the
+// rate at each attempt.
+func (r *reencryption) computeBatchSize(ctx context.Context, keyCount int) (batchSize int, err error) {
+	if keyCount*copyRequestCount <= minRequestsPerSecond {
+		return keyCount, nil
+	}
+	if r.maxBatchSize == 0 {
+		err = r.runBatch(ctx, func(ctx context.Context) error {
+			quota, err := r.session.GetQuota(ctx)
+			r.maxBatchSize = int(min(max(quota.MaxRequestsPerSecond/copyRequestCount, 1), reencryptionBatchSize))
+			return err
+		})
+	}
+	return r.maxBatchSize, err
+}
+
+// saveKeys halves a batch that is too large, or has a key at the limit of versions. It saves all other keys before it
+// returns errTooManyVersions for the first such key.
 func (r *reencryption) saveKeys(ctx context.Context, keys []string) error {
-	for batchSize := reencryptionBatchSize; len(keys) > 0; {
+	maxBatchSize, err := r.computeBatchSize(ctx, len(keys))
+	if err != nil {
+		return err
+	}
+	var limitErr error
+	for batchSize := maxBatchSize; len(keys) > 0; {
 		batch := keys[:min(len(keys), batchSize)]
 		err := r.runBatch(ctx, func(ctx context.Context) error {
 			for {
@@ -178,16 +212,22 @@ func (r *reencryption) saveKeys(ctx context.Context, keys []string) error {
 				}
 			}
 		})
-		switch isTooLarge := errors.Is(err, ErrResultTooLarge) || errors.Is(err, ErrTooMuchWork); {
-		case err == nil:
+		if err == nil {
 			keys = keys[len(batch):]
-		case isTooLarge && len(batch) > 1:
+			continue
+		}
+		err = fmt.Errorf("encrypt the values of %s under its own data key: %w", r.scope, err)
+		isTooLarge := errors.Is(err, ErrResultTooLarge) || errors.Is(err, ErrTooMuchWork)
+		switch isAtLimit := errors.Is(err, errTooManyVersions); {
+		case (isTooLarge || isAtLimit) && len(batch) > 1:
 			batchSize = len(batch) / 2
+		case isAtLimit:
+			keys, batchSize, limitErr = keys[1:], maxBatchSize, cmp.Or(limitErr, err)
 		default:
-			return fmt.Errorf("encrypt the values of %s under its own data key: %w", r.scope, err)
+			return err
 		}
 	}
-	return nil
+	return limitErr
 }
 
 // saveBatch returns ErrConflict if one of keys changes meanwhile. It skips a value that cannot be decrypted, because any

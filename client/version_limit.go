@@ -12,6 +12,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+var errTooManyVersions = limitErrors[wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS]
+
 // unprunedPuts are the puts without pruning that a transaction has for one key.
 type unprunedPuts struct {
 	firstIndex, putCount int
@@ -75,7 +77,7 @@ func (s *Session) checkVersionLimit(ctx context.Context, key string, putCount in
 	case errors.Is(err, ErrNotFound):
 		return 0, nil
 	case len(metadata.Versions)+putCount > wire.MaxVersionCount:
-		return 0, convertCode(wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS, key)
+		return 0, fmt.Errorf("%s: %w", key, errTooManyVersions)
 	}
 	return metadata.CurrentVersion, err
 }

@@ -74,6 +74,34 @@ func TestWriterThatCannotCountVersionsPrunesNoneBeforeSwitch(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestKeyAtVersionLimitLeavesOtherUndeletedKeysReadable(t *testing.T) {
+	t.Parallel()
+	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+		c := startCluster(t)
+		c.SetRules(revision)
+		owner, grantee := c.openOperator(0), c.openWorkload(0)
+		put := client.NewPut(testScope+"full", nil).WithoutPruning()
+		for range 2 {
+			c.requireWritten(owner.Commit(c.ctx, slices.Repeat([]client.Operation{put}, wire.MaxVersionCount/2)...))
+		}
+		otherKeys := []string{testScope + "a", testScope + "b", testScope + "y", testScope + "z"}
+		removals, undeletes := []client.Operation{client.NewDelete(testScope + "full")}, []client.Operation{}
+		for _, key := range otherKeys {
+			removals = append(removals, client.NewPut(key, nil), client.NewDelete(key))
+			undeletes = append(undeletes, client.NewUndelete(key))
+		}
+		c.requireWritten(owner.Commit(c.ctx, removals...))
+		c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionRead)))
+		c.requireWritten(owner.Commit(c.ctx, append(undeletes, client.NewUndelete(testScope+"full"))...))
+		for _, key := range otherKeys {
+			_, err := grantee.Get(c.ctx, key)
+			require.NoError(t, err, revision)
+		}
+		_, err := owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionRead))
+		require.ErrorContains(t, err, testScope+"full")
+	}
+}
+
 func TestDefaultExpiryOfDeletedVersionIsEstimatedBeforeSwitch(t *testing.T) {
 	const key = testScope + "token"
 	c := startCluster(t)
