@@ -39,9 +39,12 @@ func (s *Session) RevokeMemberKey(ctx context.Context, company string) (WriteRes
 	if !membership.CanVote(keys) {
 		return WriteResult{}, fmt.Errorf("%s: active signing key %w in epoch %d", company, ErrNotFound, answer.Epoch.Number)
 	}
-	revoke := &wire.RevokeKey{
+	return s.sendRevokeKey(ctx, company, &wire.RevokeKey{
 		Member: uint32(member), PublicKey: keys.ActiveKey, BarrierDigest: keys.AwaitedKey.GetBarrierDigest(),
-	}
+	})
+}
+
+func (s *Session) sendRevokeKey(ctx context.Context, company string, revoke *wire.RevokeKey) (WriteResult, error) {
 	approval, err := s.sendCommand(ctx, company, &wire.MembershipCommand{Kind: &wire.MembershipCommand_RevokeKey{RevokeKey: revoke}})
 	return approval.WriteResult, err
 }

@@ -22,6 +22,9 @@ var roleRemedies = map[pki.Role]string{
 // in its series of renewals. For a CA, that covers all that it has signed and their renewals, and for a replica's
 // enrollment certificate all that was obtained with it. It needs an operator.
 //
+// It then revokes the replica's signing keys under that CA or enrollment certificate, so the member does not vote
+// until it has keys under another. If that step fails, the error is ErrOutcomeUnknown.
+//
 // v0.1.0 recorded no series. Under a root that it created, revoking a certificate that an earlier release enrolled
 // therefore covers all such certificates of its ID, and revoking an issuer's CA all such certificates of the company.
 //
@@ -70,10 +73,9 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 	if err != nil || isLeaf {
 		return result, err
 	}
-	// A session that has revoked its own CA can do no more.
-	if err := s.revokeOwnInterimKeys(ctx); err != nil && !errors.Is(err, ErrDenied) {
-		return result, fmt.Errorf("%w: %s is revoked, but may still certify interim keys; repeat the revocation: %v",
-			ErrOutcomeUnknown, name, err)
+	if err := s.revokeDescendantKeys(ctx, fingerprints[0]); err != nil {
+		return result, fmt.Errorf("%w: %s is revoked, but signing keys under it may still vote; repeat the revocation "+
+			"as an operator that it does not cover, or run `heptad member suspend`: %v", ErrOutcomeUnknown, name, err)
 	}
 	return result, nil
 }
@@ -81,16 +83,6 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 func isEnrollment(leaf *x509.Certificate) bool {
 	role, _ := pki.ParseRole(leaf.URIs[0].Path)
 	return role == pki.RoleReplicaEnrollment
-}
-
-// revokeOwnInterimKeys starts an epoch that lists the company's revoked CAs, if its replica awaits keys (M7).
-func (s *Session) revokeOwnInterimKeys(ctx context.Context) error {
-	answer, err := s.readMembership(ctx)
-	if err != nil || answer.Epoch.GetAwaitedKey(answer.Epoch.FindMember(s.company)) == nil {
-		return err
-	}
-	_, err = s.RevokeMemberKey(ctx, s.company)
-	return err
 }
 
 // isRenewal asks the issuer for its CA only if none of authorities has signed the certificate.

@@ -175,8 +175,8 @@ func newRevokeCertificateCommand() *cobra.Command {
 		Use:   "revoke-certificate FILE",
 		Short: "Revoke a certificate of your company, or a former issuer's CA",
 		Long: `Permanently revoke the key of the first certificate in a PEM file, and its renewals. Revoking a CA revokes
-all that it has signed, and their renewals. For the issuer's CA or the replica's enrollment certificate, first
-replace it with "heptad company reissue" and restart the issuer and the replica.`,
+all that it has signed, and their renewals. For the issuer's CA or the replica's enrollment certificate, that
+includes the replica's signing keys, so first replace it with "heptad company reissue" and restart both servers.`,
 		Example: "  heptad company revoke-certificate old-issuer-authority.pem\n  heptad company revoke-certificate billing/credential.pem --ca",
 		Args:    cobra.ExactArgs(1),
 	}

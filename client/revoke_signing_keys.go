@@ -1,0 +1,65 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// revokeDescendantKeys ends the votes of the company's signing keys that descend from the revoked CA or enrollment key
+// with this fingerprint (M10). Only a barrier can, because verifiers know the epoch and not the revocations.
+func (s *Session) revokeDescendantKeys(ctx context.Context, fingerprint wire.Digest) error {
+	// The first pass can leave the member awaiting a key, and the second then ends its interim keys.
+	const maxPassCount = 2
+	for passCount := 0; ; passCount++ {
+		record, err := s.readEpoch(ctx, &wire.EpochQuery{IncludeCertificates: true})
+		if err != nil {
+			return err
+		}
+		revocations, err := record.listKeyRevocations(record.FindMember(s.company), fingerprint)
+		if err != nil || len(revocations) == 0 {
+			return err
+		}
+		if passCount == maxPassCount {
+			return errors.New("the epoch does not list it among the revoked CAs")
+		}
+		for _, revoke := range revocations {
+			if _, err := s.sendRevokeKey(ctx, s.company, revoke); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// listKeyRevocations returns no command if no key that descends from fingerprint can vote for member.
+func (r epochRecord) listKeyRevocations(member int, fingerprint wire.Digest) (commands []*wire.RevokeKey, err error) {
+	keys := r.GetMemberKeys(member)
+	if awaited := keys.AwaitedKey; awaited != nil {
+		isFingerprint := func(listed []byte) bool { return bytes.Equal(listed, fingerprint[:]) }
+		if slices.ContainsFunc(awaited.RevokedFingerprints, isFingerprint) {
+			return nil, nil
+		}
+		return []*wire.RevokeKey{{Member: uint32(member), BarrierDigest: awaited.BarrierDigest}}, nil
+	}
+	if len(keys.ActiveKey) == 0 {
+		return nil, nil
+	}
+	if member >= len(r.certificates) {
+		return nil, errors.New("the epoch record lacks the member's certificates")
+	}
+	chain, err := pki.ParseChain(r.certificates[member].GetActiveChain())
+	if err != nil || !slices.Contains(chain.GetUnverifiedIdentity().Fingerprints, fingerprint) {
+		return nil, err
+	}
+	// No query returns the standby key's chain. That key goes first, so that it is never promoted.
+	for _, publicKey := range [][]byte{keys.StandbyKey, keys.ActiveKey} {
+		if len(publicKey) > 0 {
+			commands = append(commands, &wire.RevokeKey{Member: uint32(member), PublicKey: publicKey})
+		}
+	}
+	return commands, nil
+}
