@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -42,8 +44,17 @@ func newVolumeImportCommand() *cobra.Command {
 	}
 	mayReplace := command.Flags().Bool("replace", false, "rename an existing directory instead of failing")
 	return setOfflineAction(command, func(arguments []string) (string, error) {
-		previousPath, err := volume.ImportDirectory(arguments[0], command.InOrStdin(), *mayReplace)
-		if errors.Is(err, volume.ErrInvalidArchive) {
+		// A signal does not interrupt a read of standard input, and the kill that follows would leave the staged keys.
+		input, inputWriter := io.Pipe()
+		defer input.Close()
+		go func() {
+			_, err := io.Copy(inputWriter, command.InOrStdin())
+			inputWriter.CloseWithError(err)
+		}()
+		ctx := command.Context()
+		defer context.AfterFunc(ctx, func() { inputWriter.CloseWithError(ctx.Err()) })()
+		previousPath, err := volume.ImportDirectory(arguments[0], input, *mayReplace)
+		if errors.Is(err, volume.ErrInvalidArchive) && ctx.Err() == nil {
 			return "", newUsageError("%w", err)
 		}
 		if previousPath != "" {

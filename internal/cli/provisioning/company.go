@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/config/keyfile"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -96,16 +97,15 @@ func CreateCompany(directory string, options CompanyOptions, now time.Time) erro
 	if info, err := os.Lstat(directory); err == nil && (!info.IsDir() || os.Remove(directory) != nil) {
 		return fmt.Errorf("%w: %s is not an empty directory", fs.ErrExist, directory)
 	}
-	staging, err := os.MkdirTemp(filepath.Dir(directory), "."+filepath.Base(directory)+".*")
+	err = atomicfile.UseStagingDirectory(directory, "create", func(staging string) error {
+		builder := &companyBuilder{directory: staging, options: options, now: now}
+		if err := builder.writeFiles(); err != nil {
+			return err
+		}
+		return os.Rename(staging, directory)
+	})
 	if err != nil {
 		return err
-	}
-	builder := &companyBuilder{directory: staging, options: options, now: now}
-	if err = builder.writeFiles(); err == nil {
-		err = os.Rename(staging, directory)
-	}
-	if err != nil {
-		return errors.Join(err, os.RemoveAll(staging))
 	}
 	return config.SyncDirectory(filepath.Dir(directory))
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 	"github.com/rivenmoor/heptad/internal/config"
 )
 
@@ -72,6 +73,16 @@ func ImportDirectory(directory string, input io.Reader, mayReplace bool) (previo
 	if directory, err = filepath.Abs(directory); err != nil {
 		return "", err
 	}
+	err = atomicfile.UseStagingDirectory(directory, "import", func(staging string) error {
+		previousPath, err = importThroughStaging(directory, staging, input, mayReplace)
+		return err
+	})
+	return previousPath, err
+}
+
+func importThroughStaging(
+	directory, staging string, input io.Reader, mayReplace bool,
+) (previousPath string, err error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
@@ -84,11 +95,6 @@ func ImportDirectory(directory string, input io.Reader, mayReplace bool) (previo
 		return "", err
 	}
 	defer unlock()
-	staging, err := os.MkdirTemp(filepath.Dir(directory), "."+filepath.Base(directory)+".import-*")
-	if err != nil {
-		return "", err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
 	if err := extractArchive(input, staging); err != nil {
 		return "", err
 	}

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"bytes"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/cli/volume"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestImportRemovesStagingDirectoryOfKilledImport(t *testing.T) {
@@ -18,5 +18,14 @@ func TestImportRemovesStagingDirectoryOfKilledImport(t *testing.T) {
 	require.NoError(t, os.Rename(directory, stagingDirectory))
 	_, err := volume.ImportDirectory(directory, bytes.NewReader(archive), false)
 	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoDirExists(t, stagingDirectory) })
+	require.NoDirExists(t, stagingDirectory)
+
+	// A refused import also removes one, because a container has no other command for that.
+	require.NoError(t, os.CopyFS(stagingDirectory, os.DirFS(directory)))
+	operatorDirectory := stagingDirectory + "-copy"
+	require.NoError(t, os.CopyFS(operatorDirectory, os.DirFS(directory)))
+	_, err = volume.ImportDirectory(directory, bytes.NewReader(archive), false)
+	require.ErrorIs(t, err, fs.ErrExist)
+	require.NoDirExists(t, stagingDirectory)
+	require.DirExists(t, operatorDirectory)
 }
