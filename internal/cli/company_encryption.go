@@ -21,7 +21,8 @@ type encryptionFlags struct {
 func addEncryptionFlags(command *cobra.Command) *encryptionFlags {
 	f, flags := &encryptionFlags{command: command}, command.Flags()
 	flags.BoolVar(&f.asksPassphrase, "ask-passphrase", false, "encrypt the keys with a passphrase from the terminal")
-	flags.StringVar(&f.passphrasePath, "passphrase-file", "", "encrypt the keys with the passphrase on the first line of `FILE`")
+	flags.StringVar(&f.passphrasePath, "passphrase-file", "",
+		"encrypt the keys with the passphrase on the only line of `FILE`")
 	flags.StringVar(&f.encryptCommand, "encrypt-command", "",
 		"encrypt the keys with a random secret that the shell `COMMAND` encrypts; needs "+provisioning.DecryptCommandVariable)
 	return f
@@ -55,6 +56,10 @@ func (f *encryptionFlags) readPassphrase() ([]byte, error) {
 		passphrases, err := keyfile.ReadPassphrases(f.passphrasePath)
 		if err != nil {
 			return nil, fmt.Errorf("--passphrase-file: %w", err)
+		}
+		if len(passphrases) > 1 { // The first may be a comment or a label, which would then be the only protection.
+			return nil, fmt.Errorf("--passphrase-file: %s has %d non-empty lines, expected only the passphrase",
+				f.passphrasePath, len(passphrases))
 		}
 		return passphrases[0], nil
 	}

@@ -6,14 +6,19 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestCommentLineIsNoPassphrase(t *testing.T) {
-	const comment = "# Heptad root passphrase"
+	const passphrase = "#the actual passphrase"
 	flags := encryptionFlags{passphrasePath: filepath.Join(t.TempDir(), "passphrase")}
-	require.NoError(t, os.WriteFile(flags.passphrasePath, []byte(comment+"\nthe actual passphrase\n"), 0o600))
-	passphrase, err := flags.readPassphrase() // A refusal is correct too.
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotEqual(t, comment, string(passphrase), err) })
+	for _, comment := range []string{"# Heptad root passphrase", "Passphrase of the root:"} {
+		require.NoError(t, os.WriteFile(flags.passphrasePath, []byte(comment+"\n"+passphrase+"\n"), 0o600))
+		_, err := flags.readPassphrase()
+		require.ErrorContains(t, err, "2 non-empty lines")
+		require.NotContains(t, err.Error(), passphrase)
+	}
+	require.NoError(t, os.WriteFile(flags.passphrasePath, []byte("\n"+passphrase+"\r\n\n"), 0o600))
+	actual, err := flags.readPassphrase()
+	require.NoError(t, err)
+	require.Equal(t, passphrase, string(actual))
 }
