@@ -20,7 +20,9 @@ func (f *Flow) RunDeviceFlow(ctx context.Context, showCode func(verificationURL,
 		return "", errors.New("the OIDC provider has no device_authorization_endpoint")
 	}
 	ctx = oidc.ClientContext(ctx, f.httpClient)
-	authorization, err := f.requestDeviceCode(ctx)
+	// RFC 8628 has no PKCE, but Keycloak can require it. Other providers must ignore unknown parameters (section 3.1).
+	verifier := oauth2.GenerateVerifier()
+	authorization, err := f.requestDeviceCode(ctx, oauth2.S256ChallengeOption(verifier))
 	if err != nil {
 		return "", describeRequestError("request a device code", err)
 	}
@@ -30,20 +32,21 @@ func (f *Flow) RunDeviceFlow(ctx context.Context, showCode func(verificationURL,
 	}
 	showCode(verificationURL, authorization.UserCode)
 	authorization.Interval = min(max(authorization.Interval, 0), maxPollIntervalSeconds) // The library panics below 0.
-	response, err := f.oauth.DeviceAccessToken(ctx, authorization)
+	response, err := f.oauth.DeviceAccessToken(ctx, authorization, oauth2.VerifierOption(verifier))
 	if err != nil {
 		return "", describeRequestError("wait for the device code's approval", err)
 	}
 	return f.verifyIDToken(ctx, response, "")
 }
 
-func (f *Flow) requestDeviceCode(ctx context.Context) (authorization *oauth2.DeviceAuthResponse, err error) {
+func (f *Flow) requestDeviceCode(
+	ctx context.Context, options ...oauth2.AuthCodeOption,
+) (authorization *oauth2.DeviceAuthResponse, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // oauth2 v0.37.0 dereferences nil if the response is JSON's null.
 			err = fmt.Errorf("the response is malformed: %v", cause)
 		}
 	}()
-	var options []oauth2.AuthCodeOption
 	if f.oauth.ClientSecret != "" { // The library omits it from this request.
 		options = append(options, oauth2.SetAuthURLParam("client_secret", f.oauth.ClientSecret))
 	}

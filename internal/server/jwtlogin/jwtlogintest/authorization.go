@@ -26,6 +26,8 @@ type authorizationServer struct {
 	requestsByCode map[string]url.Values
 	// isDeviceAnswered has an entry for each unredeemed device code.
 	isDeviceAnswered map[string]bool
+	// challengesByDeviceCode holds the PKCE challenges, which this provider requires of a device too.
+	challengesByDeviceCode map[string]string
 }
 
 // SetPerson sets the claims of the ID tokens of later logins. With nil, they are denied.
@@ -37,6 +39,7 @@ func (p *Provider) SetPerson(claims map[string]any) {
 
 func newAuthorizationServer(provider *Provider, mux *http.ServeMux) *authorizationServer {
 	s := &authorizationServer{provider: provider, requestsByCode: map[string]url.Values{}, isDeviceAnswered: map[string]bool{}}
+	s.challengesByDeviceCode = map[string]string{}
 	for pattern, handle := range map[string]http.HandlerFunc{
 		"GET /authorize": s.handleAuthorization, "POST /token": s.handleToken,
 		"POST /device": s.handleDeviceAuthorization, "GET /activate": s.handleActivation,
@@ -71,9 +74,13 @@ func (s *authorizationServer) handleAuthorization(writer http.ResponseWriter, re
 	http.Redirect(writer, request, query.Get("redirect_uri")+"?"+response.Encode(), http.StatusFound)
 }
 
-func (s *authorizationServer) handleDeviceAuthorization(writer http.ResponseWriter, _ *http.Request) {
+func (s *authorizationServer) handleDeviceAuthorization(writer http.ResponseWriter, request *http.Request) {
+	if request.FormValue("code_challenge_method") != "S256" {
+		writeJSON(writer, http.StatusBadRequest, map[string]any{"error": "invalid_request"})
+		return
+	}
 	code := rand.Text()
-	s.isDeviceAnswered[code] = false
+	s.isDeviceAnswered[code], s.challengesByDeviceCode[code] = false, request.FormValue("code_challenge")
 	writeJSON(writer, http.StatusOK, map[string]any{
 		"device_code": code, "user_code": code, "expires_in": 300, "interval": 1,
 		"verification_uri": s.provider.URL + "/activate", "verification_uri_complete": s.provider.URL + "/activate?code=" + code,
@@ -102,7 +109,11 @@ func (s *authorizationServer) redeemGrant(request *http.Request) (claims map[str
 	if cmp.Or(clientID, request.FormValue("client_id")) != Audience || secret != url.QueryEscape(s.provider.ClientSecret) {
 		return nil, "invalid_client"
 	}
+	challenge := oauth2.S256ChallengeFromVerifier(request.FormValue("code_verifier"))
 	if deviceCode := request.FormValue("device_code"); deviceCode != "" {
+		if s.challengesByDeviceCode[deviceCode] != challenge {
+			return nil, "invalid_grant"
+		}
 		if !s.isDeviceAnswered[deviceCode] {
 			return nil, "authorization_pending"
 		}
@@ -114,8 +125,7 @@ func (s *authorizationServer) redeemGrant(request *http.Request) (claims map[str
 	}
 	query := s.requestsByCode[request.FormValue("code")]
 	delete(s.requestsByCode, request.FormValue("code"))
-	hasVerifier := query.Get("code_challenge") == oauth2.S256ChallengeFromVerifier(request.FormValue("code_verifier"))
-	if !hasVerifier || query.Get("redirect_uri") != request.FormValue("redirect_uri") {
+	if query.Get("code_challenge") != challenge || query.Get("redirect_uri") != request.FormValue("redirect_uri") {
 		return nil, "invalid_grant"
 	}
 	return map[string]any{"nonce": query.Get("nonce")}, ""
