@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // limitedRevocations admits one read per readInterval.
@@ -214,5 +215,25 @@ func TestPollUsesHalfOfQuota(t *testing.T) {
 			checkIdleTokens(t.Context(), roots, time.Hour, func(*token) revocationReader { return cluster }, markRevoked)
 			require.Equal(t, expectedDuration, time.Since(startTime))
 		}
+	})
+}
+
+// Each agent takes half of the quota, because it does not know of the others.
+func TestPollsOfSeveralAgentsStayWithinQuota(t *testing.T) {
+	const agentCount, maxRequestsPerSecond = 4, 20
+	var requestsPerSecond float64
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &limitedRevocations{quota: client.Quota{MaxRequestsPerSecond: maxRequestsPerSecond}}
+		startTime := time.Now()
+		getReader := func(*token) revocationReader { return cluster }
+		var agents sync.WaitGroup
+		for range agentCount {
+			agents.Go(func() { checkIdleTokens(t.Context(), buildIdleTokens(100), time.Hour, getReader, markRevoked) })
+		}
+		agents.Wait()
+		requestsPerSecond = float64(cluster.readCount) / time.Since(startTime).Seconds()
+	})
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.Less(t, requestsPerSecond, float64(maxRequestsPerSecond))
 	})
 }
