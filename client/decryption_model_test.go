@@ -83,6 +83,12 @@ func newDecryptionModel(c *testCluster, seed uint64) *decryptionModel {
 		m.readers = append(m.readers, reader)
 	}
 	m.openSessions()
+	for _, key := range modelKeys { // Only values from before the inner scopes can stay under an outer data key.
+		m.values[key] = &modelValue{content: key, scope: scopeNamespace, isLive: m.random.IntN(4) == 0}
+		if m.putNames(m.owner, key); !m.values[key].isLive {
+			m.requireWritten(m.owner.Delete(m.ctx, key))
+		}
+	}
 	return m
 }
 
@@ -115,10 +121,17 @@ func (m *decryptionModel) copyOuterValues(scope string) {
 	}
 }
 
+func (m *decryptionModel) putValue(writer *client.Session, key string) {
+	m.t.Logf("%s puts %s", writer.GetID(), key)
+	m.values[key] = &modelValue{content: fmt.Sprint(m.random.Uint64()), isLive: true}
+	m.requireWritten(writer.Put(m.ctx, key, []byte(m.values[key].content)))
+	m.moveToInnermostScope(key)
+}
+
 func (m *decryptionModel) changeValue(reader *modelReader) {
 	key, writer, writerScope := selectRandom(m.random, modelKeys), m.owner, scopeNamespace
 	value, grantScope := m.values[key], reader.findOutermostGrant(key)
-	isUndelete := value != nil && !value.isLive && m.random.IntN(4) > 0
+	isUndelete := !value.isLive && m.random.IntN(4) > 0
 	// A company that lacks wraps would make its writes wait, so it only undeletes what it may not copy.
 	if grantScope != "" && (reader.member == 0 || (isUndelete && len(grantScope) > len(value.scope))) {
 		writer, writerScope = reader.shared, grantScope
@@ -130,15 +143,12 @@ func (m *decryptionModel) changeValue(reader *modelReader) {
 		if value.isLive = true; len(writerScope) <= len(value.scope) {
 			m.moveToInnermostScope(key)
 		}
-	case value != nil && value.isLive && m.random.IntN(3) > 0:
+	case value.isLive && m.random.IntN(3) > 0:
 		m.t.Logf("%s deletes %s", writer.GetID(), key)
 		m.requireWritten(writer.Delete(m.ctx, key))
 		value.isLive = false
 	default:
-		m.t.Logf("%s puts %s", writer.GetID(), key)
-		m.values[key] = &modelValue{content: fmt.Sprint(m.random.Uint64()), isLive: true}
-		m.requireWritten(writer.Put(m.ctx, key, []byte(m.values[key].content)))
-		m.moveToInnermostScope(key)
+		m.putValue(writer, key)
 	}
 }
 
@@ -176,6 +186,7 @@ func (m *decryptionModel) changeBlock(reader *modelReader) {
 	switch reader.isBlocked = !reader.isBlocked; {
 	case reader.isBlocked:
 		m.requireWritten(m.owner.BlockIdentity(m.ctx, scopeNamespace, reader.principal))
+		m.putValue(m.owner, modelScopes[len(modelScopes)-1]) // Its new data key may have no wrap to the reader.
 	case isInterrupted:
 		m.setBlockWithoutWraps(reader.principal, false)
 	default:
@@ -206,7 +217,7 @@ func (m *decryptionModel) checkReads(gaps []client.ScopedGrant) {
 		cold := m.openSession(reader.member, reader.credential)
 		for _, key := range modelKeys {
 			value, scope := m.values[key], reader.findOutermostGrant(key)
-			if value == nil || !value.isLive {
+			if !value.isLive {
 				continue
 			}
 			isReported := slices.ContainsFunc(gaps, func(gap client.ScopedGrant) bool {
@@ -248,19 +259,24 @@ func (m *decryptionModel) checkAndRepair() {
 
 func TestReadersDecryptExactlyWhatModelPredicts(t *testing.T) {
 	t.Parallel()
-	const seedCount, stepCount, checkInterval = 8, 60, 10
+	const seedCount, stepCount, checkInterval = 20, 32, 4
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := startCluster(t)
-			c.SetRules([]rules.Revision{rules.Base, rules.Current}[seed%2])
+			c.SetRules([]rules.Revision{rules.Base, rules.Current}[seed/4%2])
 			m := newDecryptionModel(c, seed)
-			for step := 1; step <= stepCount; step++ {
-				switch reader, draw := selectRandom(m.random, m.readers), m.random.IntN(100); {
-				case draw < 55:
+			for step, reader := 1, m.readers[seed%4]; step <= stepCount; step++ {
+				if m.random.IntN(6) == 0 { // Most gaps take several steps that concern one reader.
+					reader = selectRandom(m.random, m.readers)
+				}
+				switch draw := m.random.IntN(100); {
+				case reader.isBlocked && draw%2 == 0:
+					m.changeBlock(reader)
+				case draw < 35:
 					m.changeValue(reader)
-				case draw < 82:
+				case draw < 68:
 					m.changeGrant(reader)
-				case draw < 96:
+				case draw < 92:
 					m.changeBlock(reader)
 				default:
 					m.recoverFromLostKey(reader.member)

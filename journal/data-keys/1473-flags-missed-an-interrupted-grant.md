@@ -8,6 +8,6 @@ Not taken: comparing each wrap's digest with a computed one in `diff`. The query
 
 Two cases stay open. An auditor can read neither wraps nor values, and sees only the flags. A wrap to a lost key looks like a valid one, so an interrupted unblock after such a loss is reported only by its own error.
 
-Tests: `TestInterruptedGrantBesideBlockedGranteeIsReportedAndRepaired`, `TestValueThatOwnerCannotDecryptIsNoGap`, `TestGapThatCannotBeClosedPreventsNoRemoval`. `TestReadersDecryptExactlyWhatModelPredicts` runs random puts, deletes, undeletes, grants, blocks, interruptions and losses of wrapping keys, with a group, under both protocol versions. It requires each read's predicted result with a cold and a shared cache unless a gap is reported, and no gap after the repair. It runs 8 seeds of 60 steps, and passed once with 200 seeds of 90. It has no removal or restore, because its replicas are scripted.
+Tests: `TestInterruptedGrantBesideBlockedGranteeIsReportedAndRepaired`, `TestValueThatOwnerCannotDecryptIsNoGap`, `TestGapThatCannotBeClosedPreventsNoRemoval`. `TestReadersDecryptExactlyWhatModelPredicts` runs random puts, deletes, undeletes, grants, blocks, interruptions and losses of wrapping keys, with a group, under both protocol versions. It requires each read's predicted result with a cold and a shared cache unless a gap is reported, and no gap after the repair. Its first form passed 200 seeds, but the 8 in the test also passed with the fixes disabled. It now starts with deleted values, and keeps to one reader for several steps. Its 20 seeds fail without the check of outer values, of cache hits, or of wraps to a lost key. None reaches an absent wrap without a flag, which only the first test above covers. It has no removal or restore, because its replicas are scripted.
 
 Cost: `diff` and `apply` list and read the ciphertext under each granted prefix or key, and make at least three reads per scope that another company may use.
