@@ -8,4 +8,6 @@
 
 **Tests.** `TestEnterKeepsJournaledRevocationForConfirmation` and `TestEnterKeepsWithdrawalsThatOnlyDiskHolds` fail without the fix.
 
-**Cost.** `enter` replays the old disk, and stops if that is unreadable. A removed grant leaves no record on a disk, so it needs the journal.
+**Cost.** `enter` replays the old disk, and stops if that is unreadable.
+
+**Open.** A removed grant leaves no record on a disk, so it needs the journal. Comparing the disk with the running cluster at the confirmation would close that. `TestEnterKeepsRemovedGrantThatOnlyDiskHolds` is expected to fail.

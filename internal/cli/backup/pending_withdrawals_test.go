@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -96,6 +97,24 @@ func TestEnterKeepsWithdrawalsThatOnlyDiskHolds(t *testing.T) {
 			"TRUST_KIND_BLOCK " + blocked:      wire.TrustBasis_TRUST_BASIS_ATTESTED,
 		}, c.listPending(lastMember))
 	}
+}
+
+func TestEnterKeepsRemovedGrantThatOnlyDiskHolds(t *testing.T) {
+	c := newTestCluster(t)
+	const principal = "spiffe://org5.example/removed"
+	grant := &wire.SetGrant{Namespace: "org5/default", Grant: &wire.Grant{Principal: principal, CanRead: true}}
+	removal := &wire.RemoveGrant{Namespace: "org5/default", Principal: principal}
+	first := c.buildBlock(nil,
+		c.signOperation(lastMember, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: grant}}))
+	second := c.buildBlock(first,
+		c.signOperation(lastMember, &wire.Operation{Kind: &wire.Operation_RemoveGrant{RemoveGrant: removal}}))
+	c.writeWAL(lastMember, c.buildDecisionRecords(0, first, second))
+	genesis, trustPath := c.restoreAndReadmitLastMember()
+	require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
+	pending := c.listPending(lastMember)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.Contains(t, pending, "TRUST_KIND_GRANT_LIMIT "+principal)
+	})
 }
 
 // restoreAgain applies r at the first four companies, and returns their next restore, which they have approved.
