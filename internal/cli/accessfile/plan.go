@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -72,7 +73,7 @@ func (f *File) BuildPlan(current Access, removesOmitted bool, now time.Time) (*P
 	return plan, f.checkAddedGrants(plan.AddedGrants, current.Grants, hasNamespace)
 }
 
-// checkAddedGrants finds, before any change, what the cluster would refuse after some.
+// checkAddedGrants finds, before any change, what the cluster would refuse after some, or would misread.
 func (f *File) checkAddedGrants(added, current []client.ScopedGrant, hasNamespace map[string]bool) error {
 	var errs lineErrors
 	grantCounts := map[string]int{}
@@ -86,6 +87,12 @@ func (f *File) checkAddedGrants(added, current []client.ScopedGrant, hasNamespac
 		switch {
 		case !hasNamespace[namespace]:
 			errs.addError(line, fmt.Errorf("the namespace %s does not exist; list it in namespaces to create it", namespace))
+		case looksLikePattern(grant.Scope):
+			errs.addError(line, fmt.Errorf("the scope %q would be taken literally: end a prefix with \"/\", without a wildcard "+
+				"or outer white space; if a key has that name, first grant it with `heptad namespace grant`", grant.Scope))
+		case hasOuterSpace(f.companies.ShortenGrantee(grant.Grantee)):
+			errs.addError(line, fmt.Errorf("the grantee %q has a segment with outer white space",
+				f.companies.ShortenGrantee(grant.Grantee)))
 		case !company.IsVoter:
 			errs.addError(line, fmt.Errorf("the grantee's company, %s, is not a voting member", company.Name))
 		case grantCounts[grant.Scope] == wire.MaxPrincipalCount+1:
@@ -94,6 +101,17 @@ func (f *File) checkAddedGrants(added, current []client.ScopedGrant, hasNamespac
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// looksLikePattern reports whether scope has the syntax of a Vault policy's wildcard, or white space that a reviewer
+// does not see. Such scopes are valid names, so a file may keep a grant that the cluster has.
+func looksLikePattern(scope string) bool {
+	return strings.Contains(scope, "*") || slices.Contains(strings.Split(scope, "/"), "+") || hasOuterSpace(scope)
+}
+
+func hasOuterSpace(path string) bool {
+	isPadded := func(segment string) bool { return strings.TrimSpace(segment) != segment }
+	return slices.ContainsFunc(strings.Split(path, "/"), isPadded)
 }
 
 // CountChanges returns the number of namespaces and grants that the plan changes.
