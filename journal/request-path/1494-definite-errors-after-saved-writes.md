@@ -6,6 +6,6 @@ A model tester granted a prefix to a revoked workload. The command exited with 5
 
 **Refusing first.** A truthful error still left the copies. A grant on a prefix or key now starts with a dry run: the scope's creation and the grants, followed by a false condition. Execution thus applies all its own checks, also under protocol version 1. For a new scope the client then looks for a key at the limit of versions. A quota, a `--ttl` that ends during the copying, and `access apply` can still fail after a write, and say so.
 
-Tests: `TestErrorAtEveryStepMatchesTheState` runs seven calls, removes the caller's grant or cancels its context at each request, and compares the state. `TestRefusedGrantOnPrefixChangesNothing`, `TestPartialWriteNeverExitsAsIfNothingChanged`.
+Tests: `TestErrorAtEveryStepMatchesTheState` runs seven calls, removes the caller's grant or cancels its context at each request, and compares the state. `TestRefusedGrantOnPrefixChangesNothing`, `TestPartialWriteNeverExitsAsIfNothingChanged`, and `testExitStatusMatchesSavedWrites` for the real command.
 
 Cost: one read and one rejected write per grant on a prefix or key, and a second read of the values for the first one.

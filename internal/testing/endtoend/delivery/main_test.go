@@ -47,6 +47,7 @@ func TestCommands(t *testing.T) {
 			"ReimportAfterGrant": f.testReimportAfterGrant, "ReimportLeavesAValue": f.testReimportAlwaysLeavesAValue,
 			"ImportDestroysItsInterimValue": f.testImportDestroysItsInterimValue,
 			"RollbackToPrintedTime":         f.testRollbackToPrintedTime,
+			"ExitStatus":                    f.testExitStatusMatchesSavedWrites,
 			"RecreatedKey":                  f.testRestoreOfRecreatedKeyKeepsMetadata,
 		} {
 			t.Run(name, func(t *testing.T) {
