@@ -60,7 +60,7 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 	if fingerprint, isFound := pki.FindUntracedDescendants(certificate, root); isFound {
 		fingerprints = append(fingerprints, fingerprint)
 	}
-	isLeaf := !certificate.IsCA && !isEnrollment(certificate)
+	isLeaf := !pki.CanObtainReplicaKeys(certificate)
 	var operations []*wire.Operation
 	for _, fingerprint := range fingerprints {
 		revoke := &wire.Revoke{Target: &wire.Revoke_Fingerprint{Fingerprint: fingerprint[:]}, IsLeaf: isLeaf}
@@ -78,11 +78,6 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 			"as an operator that it does not cover, or run `heptad member suspend`: %v", ErrOutcomeUnknown, name, err)
 	}
 	return result, nil
-}
-
-func isEnrollment(leaf *x509.Certificate) bool {
-	role, _ := pki.ParseRole(leaf.URIs[0].Path)
-	return role == pki.RoleReplicaEnrollment
 }
 
 // isRenewal asks the issuer for its CA only if none of authorities has signed the certificate.

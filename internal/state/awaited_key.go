@@ -34,24 +34,29 @@ func (e *executor) revokeLastKey(record *wire.MembershipRecord, member int) wire
 	return wire.Code_CODE_OK
 }
 
-// listRevokedAuthorities returns the company's latest revoked fingerprints that may be those of a CA or an
-// enrollment key. Clients and offline verifiers have no state, so the epoch must tell them.
+// listRevokedAuthorities returns the company's revoked fingerprints that may be those of a CA or an enrollment key:
+// verified ones first, and then the latest. Clients and offline verifiers have no state, so the epoch must tell them.
 func (e *executor) listRevokedAuthorities(company string) (fingerprints [][]byte) {
 	type revocation struct {
 		fingerprint []byte
 		sequence    uint64
+		priority    int
 	}
 	var revocations []revocation
 	start := buildRevocationKey(company, revokedFingerprint, "")
 	e.scanRange(start, buildPrefixEnd(start), func(key, value []byte) bool {
 		var record wire.RevocationRecord
 		if e.decodeRecord(key, value, &record) && !record.IsLeaf {
-			revocations = append(revocations, revocation{bytes.Clone(key[len(start):]), record.Sequence})
+			entry := revocation{fingerprint: bytes.Clone(key[len(start):]), sequence: record.Sequence}
+			if record.IsVerifiedAuthority {
+				entry.priority = 1
+			}
+			revocations = append(revocations, entry)
 		}
 		return true
 	})
 	slices.SortStableFunc(revocations, func(first, second revocation) int {
-		return cmp.Compare(second.sequence, first.sequence)
+		return cmp.Or(cmp.Compare(second.priority, first.priority), cmp.Compare(second.sequence, first.sequence))
 	})
 	for _, entry := range revocations[:min(len(revocations), wire.MaxListedRevocationCount)] {
 		fingerprints = append(fingerprints, entry.fingerprint)

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -81,6 +82,39 @@ func TestRevokedOrExpiredAuthorityCertifiesNoInterimKey(t *testing.T) {
 	barrier := f.revokeBothKeys(1)
 	for _, company.Issuer = range []*pki.Authority{revoked, expired, current} {
 		require.Equal(t, company.Issuer == current, f.canVote(1, company.IssueInterimKey(barrier, f.buildEpochClaim(), startTime)))
+	}
+}
+
+func TestStolenOperatorKeyCannotUnlistRevokedAuthority(t *testing.T) {
+	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+		for _, isRevokedAsLeafFirst := range []bool{false, true} {
+			f := newFixture(t)
+			f.rules = revision
+			company := f.Companies[1]
+			fingerprint := pki.ComputeFingerprint(company.Issuer.Certificate)
+			pair, err := company.Root.IssueKeyPair(pki.RoleOperator, "other", company.GenerateKey(),
+				pki.NewValidity(f.now, time.Hour, time.Minute))
+			require.NoError(t, err)
+			var operator pkitest.Key
+			operator.Credential, err = membership.NewCredential(pair)
+			require.NoError(t, err)
+			revokeFingerprint := func(target wire.Digest, isLeaf bool, certificate []byte) {
+				revocation := buildRevokeFingerprint(target)
+				revocation.GetRevoke().IsLeaf, revocation.GetRevoke().Certificate = isLeaf, certificate
+				f.requireWrite(wire.Code_CODE_OK, operator, revocation)
+			}
+			if isRevokedAsLeafFirst {
+				revokeFingerprint(fingerprint, true, nil)
+			}
+			revokeFingerprint(fingerprint, false, company.Issuer.Certificate.Raw)
+			for index := 0; index < wire.MaxListedRevocationCount && !isRevokedAsLeafFirst; index++ {
+				f.advanceTime(time.Second)
+				revokeFingerprint(wire.Digest{1, byte(index)}, false, company.Issuer.Certificate.Raw)
+			}
+			interim := company.IssueInterimKey(f.revokeBothKeys(1), f.buildEpochClaim(), f.now)
+			require.Equal(t, revision == rules.Base, f.canVote(1, interim),
+				"revision=%d isRevokedAsLeafFirst=%t", revision, isRevokedAsLeafFirst)
+		}
 	}
 }
 

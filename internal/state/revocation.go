@@ -1,6 +1,7 @@
 package state
 
 import (
+	"crypto/x509"
 	"slices"
 	"time"
 
@@ -44,14 +45,22 @@ func (e *executor) revokeFingerprint(fingerprint wire.Digest, revoke *wire.Revok
 	// The key includes the signer's company, so another company's fingerprint has no effect.
 	company := e.getCompanyName(e.signer.Member)
 	key := buildRevocationKey(company, revokedFingerprint, fingerprint[:])
-	if e.getBytes(key) != nil {
+	if stored := e.getBytes(key); stored != nil {
+		// A stolen operator key may have revoked the CA first, as a leaf.
+		var record wire.RevocationRecord
+		if e.isVerifiedAuthority(fingerprint, revoke) && e.decodeRecord(key, stored, &record) && !record.IsVerifiedAuthority {
+			record.IsLeaf, record.IsVerifiedAuthority = false, true
+			e.saveAccessRecord(key, &record)
+		}
 		return wire.Code_CODE_OK
 	}
 	if !e.reserveRevocationBytes(company, key) && !e.takeReservedRevocation(fingerprint, revoke.Certificate) {
 		return wire.Code_CODE_TOO_MANY_REVOCATIONS
 	}
-	isLeaf := revoke.IsLeaf && e.rules.Has(rules.ImmediateKeyRevocation)
-	e.saveAccessRecord(key, &wire.RevocationRecord{Sequence: e.head.Sequence, IsLeaf: isLeaf})
+	isAuthority := e.isVerifiedAuthority(fingerprint, revoke)
+	isLeaf := revoke.IsLeaf && !isAuthority && e.rules.Has(rules.ImmediateKeyRevocation)
+	record := &wire.RevocationRecord{Sequence: e.head.Sequence, IsLeaf: isLeaf, IsVerifiedAuthority: isAuthority}
+	e.saveAccessRecord(key, record)
 	e.markCompanyDataKeysStale(company)
 	e.recordAdmissionChange()
 	return wire.Code_CODE_OK
@@ -146,14 +155,11 @@ func (e *executor) reserveRevocationBytes(company string, keys ...[]byte) (isRes
 // the root of the signer's company has signed that.
 func (e *executor) takeReservedRevocation(fingerprint wire.Digest, encoded []byte) (isTaken bool) {
 	usage := e.openAccount(e.getCompanyName(e.signer.Member)).record
-	if len(encoded) == 0 || len(encoded) > wire.MaxCertificateBytes ||
-		usage.ReservedRevocationCount >= maxReservedRevocationCount {
+	if usage.ReservedRevocationCount >= maxReservedRevocationCount {
 		return false
 	}
-	e.writes.workCount += rootSignatureWork
-	root, rootErr := pki.ParseCertificate(e.members.Members[e.signer.Member].RootCertificate)
-	certificate, err := pki.ParseCertificate(encoded)
-	if rootErr != nil || err != nil || certificate.CheckSignatureFrom(root) != nil {
+	certificate, root := e.verifyRootSignature(encoded)
+	if certificate == nil {
 		return false
 	}
 	fingerprints := []wire.Digest{pki.ComputeFingerprint(certificate)}
@@ -166,6 +172,31 @@ func (e *executor) takeReservedRevocation(fingerprint wire.Digest, encoded []byt
 	usage.ReservedRevocationCount++
 	usage.ChangeSequence = e.head.Sequence
 	return true
+}
+
+// verifyRootSignature returns nil unless the root of the signer's company has signed the encoded certificate.
+func (e *executor) verifyRootSignature(encoded []byte) (certificate, root *x509.Certificate) {
+	if len(encoded) == 0 || len(encoded) > wire.MaxCertificateBytes {
+		return nil, nil
+	}
+	e.writes.workCount += rootSignatureWork
+	root, rootErr := pki.ParseCertificate(e.members.Members[e.signer.Member].RootCertificate)
+	certificate, err := pki.ParseCertificate(encoded)
+	if rootErr != nil || err != nil || certificate.CheckSignatureFrom(root) != nil {
+		return nil, nil
+	}
+	return certificate, root
+}
+
+// isVerifiedAuthority reports whether revoke proves that fingerprint is that of a CA or an enrollment key. Only the
+// offline root can create those, so no stolen operator key can fill an epoch's list with them (M7).
+func (e *executor) isVerifiedAuthority(fingerprint wire.Digest, revoke *wire.Revoke) bool {
+	if !e.rules.Has(rules.VerifiedAuthorities) {
+		return false
+	}
+	certificate, _ := e.verifyRootSignature(revoke.Certificate)
+	return certificate != nil && pki.ComputeFingerprint(certificate) == fingerprint &&
+		pki.CanObtainReplicaKeys(certificate)
 }
 
 // loadCutoff returns a shared record, or nil. Only workloads and operators have cutoffs.

@@ -1353,11 +1353,12 @@ type RevocationRecord struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Orders the revocation of a workload's ID among the installs of data keys. 0 if it made all data keys stale.
-	Number        uint64 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
-	BeforeS       int64  `protobuf:"varint,11,opt,name=before_s,json=beforeS,proto3" json:"before_s,omitempty"` // Of a cutoff.
-	IsLeaf        bool   `protobuf:"varint,15,opt,name=is_leaf,json=isLeaf,proto3" json:"is_leaf,omitempty"`    // Revoke.is_leaf.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Number              uint64 `protobuf:"varint,10,opt,name=number,proto3" json:"number,omitempty"`
+	BeforeS             int64  `protobuf:"varint,11,opt,name=before_s,json=beforeS,proto3" json:"before_s,omitempty"`                                       // Of a cutoff.
+	IsLeaf              bool   `protobuf:"varint,15,opt,name=is_leaf,json=isLeaf,proto3" json:"is_leaf,omitempty"`                                          // Revoke.is_leaf.
+	IsVerifiedAuthority bool   `protobuf:"varint,16,opt,name=is_verified_authority,json=isVerifiedAuthority,proto3" json:"is_verified_authority,omitempty"` // Revoke.certificate was a CA or an enrollment certificate that the root has signed.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevocationRecord) Reset() {
@@ -1414,6 +1415,13 @@ func (x *RevocationRecord) GetBeforeS() int64 {
 func (x *RevocationRecord) GetIsLeaf() bool {
 	if x != nil {
 		return x.IsLeaf
+	}
+	return false
+}
+
+func (x *RevocationRecord) GetIsVerifiedAuthority() bool {
+	if x != nil {
+		return x.IsVerifiedAuthority
 	}
 	return false
 }
@@ -1972,13 +1980,14 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"is_removed\x18\x1e \x01(\bR\tisRemoved\x12+\n" +
 	"\x11revocation_number\x18\x1f \x01(\x04R\x10revocationNumber\x12?\n" +
 	"\x0erestored_trust\x18Q \x01(\v2\x18.heptad.v1.RestoredTrustR\rrestoredTrust\x126\n" +
-	"\x17scope_deletion_sequence\x18d \x01(\x04R\x15scopeDeletionSequence\"z\n" +
+	"\x17scope_deletion_sequence\x18d \x01(\x04R\x15scopeDeletionSequence\"\xae\x01\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\n" +
 	" \x01(\x04R\x06number\x12\x19\n" +
 	"\bbefore_s\x18\v \x01(\x03R\abeforeS\x12\x17\n" +
-	"\ais_leaf\x18\x0f \x01(\bR\x06isLeaf\"\xa8\x02\n" +
+	"\ais_leaf\x18\x0f \x01(\bR\x06isLeaf\x122\n" +
+	"\x15is_verified_authority\x18\x10 \x01(\bR\x13isVerifiedAuthority\"\xa8\x02\n" +
 	"\fSignerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

@@ -433,6 +433,7 @@ func (m *RevocationRecord) CloneVT() *RevocationRecord {
 	r.Number = m.Number
 	r.BeforeS = m.BeforeS
 	r.IsLeaf = m.IsLeaf
+	r.IsVerifiedAuthority = m.IsVerifiedAuthority
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1243,6 +1244,9 @@ func (this *RevocationRecord) EqualVT(that *RevocationRecord) bool {
 		return false
 	}
 	if this.IsLeaf != that.IsLeaf {
+		return false
+	}
+	if this.IsVerifiedAuthority != that.IsVerifiedAuthority {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2685,6 +2689,18 @@ func (m *RevocationRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsVerifiedAuthority {
+		i--
+		if m.IsVerifiedAuthority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.IsLeaf {
 		i--
 		if m.IsLeaf {
@@ -3631,6 +3647,9 @@ func (m *RevocationRecord) SizeVT() (n int) {
 	}
 	if m.IsLeaf {
 		n += 2
+	}
+	if m.IsVerifiedAuthority {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6963,6 +6982,26 @@ func (m *RevocationRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeaf = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVerifiedAuthority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVerifiedAuthority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11198,6 +11237,26 @@ func (m *RevocationRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLeaf = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVerifiedAuthority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVerifiedAuthority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

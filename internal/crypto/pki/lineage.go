@@ -45,6 +45,15 @@ func GetFirstKeyFingerprint(certificate *x509.Certificate) wire.Digest {
 	return append(parseLineage(certificate, firstKeyPrefix, 1), ComputeFingerprint(certificate))[0]
 }
 
+// CanObtainReplicaKeys reports whether certificate is that of a CA or an enrollment key.
+func CanObtainReplicaKeys(certificate *x509.Certificate) bool {
+	if certificate.IsCA || len(certificate.URIs) != 1 {
+		return certificate.IsCA
+	}
+	role, _ := ParseRole(certificate.URIs[0].Path)
+	return role == RoleReplicaEnrollment
+}
+
 // ErrUnknownSigner reports that none of the given CAs has signed a certificate.
 var ErrUnknownSigner = errors.New("the CA that signed the certificate is unknown")
 

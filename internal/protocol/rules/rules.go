@@ -142,6 +142,8 @@ const (
 	UnconfirmedReturns = Feature(Revision4)
 	// DeletedScopeKeys: a scope neither uses nor lists the retained data keys of a deleted scope of its name.
 	DeletedScopeKeys = Feature(Revision4)
+	// VerifiedAuthorities: no other revocation displaces that of a CA which the root has signed from an epoch's list.
+	VerifiedAuthorities = Feature(Revision4)
 )
 
 // Has reports whether the revision includes feature.
