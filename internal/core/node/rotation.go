@@ -26,8 +26,10 @@ type keyring struct {
 	keys                []SigningKey
 	isRotationRequested bool
 	memberStates        []*wire.MemberState
-	// installedCount is the number of the member's keys in the latest epoch. A revocation lowers it.
-	installedCount int
+	// installed is the member's entry in the latest epoch.
+	installed *wire.MemberKeys
+	// exposed holds the public keys of those on the disk at the member's latest revocation, which may have leaked too.
+	exposed [][]byte
 
 	// recertified holds the key of the latest KeyRecertified, if any.
 	recertified []SigningKey
@@ -89,19 +91,23 @@ func (n *Node) loadRotationRequest() {
 	if err != nil {
 		n.fail(err)
 	}
-	// The pending pair may have leaked with a revoked key, and a request may come from the revocation of its CA.
-	installedCount := countInstalledKeys(n.execution.head.Epoch.GetMemberKeys(n.self))
-	if installedCount < n.keys.installedCount || (isRequested && !n.keys.isRotationRequested) {
+	// Only INSTALL-KEYS changes the entry and leaves a standby key. A revocation does not change the generation, so
+	// an earlier command, or the thief's own, can still install an exposed pair.
+	latest := n.execution.head.Epoch
+	installed := latest.GetMemberKeys(n.self)
+	if latest.Number > 0 && len(installed.StandbyKey) == 0 && !installed.EqualVT(n.keys.installed) {
+		n.keys.pending, n.keys.exposed = nil, nil
+		for _, key := range n.keys.keys {
+			n.keys.exposed = append(n.keys.exposed, key.Signer.GetPublicKey())
+		}
+	}
+	if isRequested && !n.keys.isRotationRequested { // The request may come from the revocation of the pair's CA.
 		n.keys.pending = nil
 	}
-	n.keys.isRotationRequested, n.keys.installedCount = isRequested, installedCount
+	n.keys.isRotationRequested, n.keys.installed = isRequested, installed
 	if n.keys.memberStates, err = n.machine.GetMemberStates(); err != nil {
 		n.fail(err)
 	}
-}
-
-func countInstalledKeys(keys *wire.MemberKeys) int {
-	return min(1, len(keys.ActiveKey)) + min(1, len(keys.StandbyKey))
 }
 
 // isKeyOld uses log time, so a replica that is cut off generates no keys that it cannot install.
@@ -147,7 +153,8 @@ func (n *Node) needsNewKeys() (isNeeded bool, futureKey *SigningKey) {
 	}
 	activeKey := findKey(n.keys.keys, own.ActiveKey)
 	lacksUsableKey := activeKey == nil || n.isAwaitingReplacement()
-	isDue := lacksUsableKey || len(own.StandbyKey) == 0 || n.keys.isRotationRequested || n.isKeyOld(activeKey)
+	isRevoked := len(own.StandbyKey) == 0 || containsKey(n.keys.exposed, own.ActiveKey)
+	isDue := lacksUsableKey || isRevoked || n.keys.isRotationRequested || n.isKeyOld(activeKey)
 	if !isDue && !n.hasBegun(activeKey, n.clock.GetWallTime().UnixNano()) {
 		isDue, futureKey = true, activeKey
 	}

@@ -1,0 +1,68 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// copyDiskKeys returns a function that reports whether a key was on the member's disk at this call.
+func copyDiskKeys(s *Simulation, member int) (isLeaked func(publicKey []byte) bool) {
+	keys := slices.Clone(s.machines[member].disk.keys)
+	return func(publicKey []byte) bool {
+		return slices.ContainsFunc(keys, func(key node.SigningKey) bool {
+			return slices.Equal(key.Signer.GetPublicKey(), publicKey)
+		})
+	}
+}
+
+func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
+	const member = 3
+	s := startCluster(t, 4)
+	allowInstallation := blockInstallation(s, member)
+	revokeBothKeys(t, s, member)
+	require.NoError(t, s.RunFor(500*time.Millisecond))
+	isLeaked := copyDiskKeys(s, member)
+	waitForCode(t, s, s.RevokeInterimKeys(0, member), wire.Code_CODE_OK)
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	allowInstallation()
+	requireSavedPut(t, s, 0)
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().GetActiveKey(member) != nil })
+	require.False(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)))
+	require.NoError(t, s.Converge())
+}
+
+func TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce(t *testing.T) {
+	const member = 3
+	s := startCluster(t, 4)
+	var delayed Packet
+	_, allowInstallation := dropMessages(s, func(packet Packet) bool {
+		isInstallation := packet.From == member && isMessageKind(packet, "own_request", "forward")
+		if isInstallation && delayed.Message == nil && packet.To == 0 {
+			delayed = packet
+		}
+		return isInstallation
+	})
+	waitForCode(t, s, s.RequestRotation(member), wire.Code_CODE_OK)
+	waitUntil(t, s, func() bool { return delayed.Message != nil })
+	isLeaked, keys := copyDiskKeys(s, member), s.ledger.getLatestEpoch().Keys[member]
+	s.SetIssuerDown(member, true) // No later pair overtakes the delayed command.
+	waitForCode(t, s, s.RevokeKey(0, member, keys.ActiveKey), wire.Code_CODE_OK)
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	allowInstallation()
+	s.Inject(delayed)
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().Keys[member].Generation > keys.Generation })
+	require.True(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)))
+
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	s.SetIssuerDown(member, false)
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.False(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)))
+	require.Equal(t, keys.Generation+2, s.ledger.getLatestEpoch().Keys[member].Generation)
+	require.NoError(t, s.Converge())
+}
