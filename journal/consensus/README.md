@@ -45,3 +45,4 @@ Ordering, view changes, log time and signatures. [The main index](../README.md) 
 | [1300-proposal-before-its-sync](1300-proposal-before-its-sync.md) | A write took effect after a read showed that it had not (`quorum-2`) |
 | [1301-padded-blocks](1301-padded-blocks.md) | One Byzantine primary halted the cluster with padded blocks (`quorum-3`) |
 | [1370-epoch-record-above-the-clients-limit](1370-epoch-record-above-the-clients-limit.md) | An epoch record above the client's limit |
+| [1442-fetch-restarted-at-a-liar](1442-fetch-restarted-at-a-liar.md) | Each view asked the same liar for a locked block |

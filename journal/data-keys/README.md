@@ -49,3 +49,5 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1475-a-new-grant-kept-wraps-to-a-lost-key](1475-a-new-grant-kept-wraps-to-a-lost-key.md) | A new grant kept wraps to a lost key |
 | [1476-a-block-withheld-keys-from-allowed-groups](1476-a-block-withheld-keys-from-allowed-groups.md) | A block withheld data keys from allowed groups |
 | [1477-a-put-used-a-key-of-a-deleted-namespace](1477-a-put-used-a-key-of-a-deleted-namespace.md) | A put used a data key of a deleted namespace |
+| [1502-one-full-key-stopped-all-copies](1502-one-full-key-stopped-all-copies.md) | One key with 1,000 versions stopped the copies of all others |
+| [1503-copies-under-a-low-request-rate](1503-copies-under-a-low-request-rate.md) | A first grant never completed under a low request quota |

@@ -56,3 +56,11 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1093-keys-at-rest](1093-keys-at-rest.md) | Keys at rest |
 | [1063-access-files](1063-access-files.md) | The access file: flat grants, checked in full before any write |
 | [1439-recertified-key-from-the-future](1439-recertified-key-from-the-future.md) | Clients refused a ready replica after its clock was corrected |
+| [1565-reissue-forgot-kept-authorities](1565-reissue-forgot-kept-authorities.md) | A reissue after a theft missed the CAs that a routine one had kept |
+| [1566-routine-reissue-kept-pending-revocations](1566-routine-reissue-kept-pending-revocations.md) | A routine reissue kept an earlier one's pending revocations |
+| [1567-repeated-enrollment-escaped-a-cutoff](1567-repeated-enrollment-escaped-a-cutoff.md) | A repeated enrollment escaped a cutoff |
+| [1568-missing-groups-claim-escaped-a-block](1568-missing-groups-claim-escaped-a-block.md) | A token without its groups claim escaped a block |
+| [1569-keys-under-a-revoked-ca-kept-voting](1569-keys-under-a-revoked-ca-kept-voting.md) | Signing keys under a revoked CA kept voting |
+| [1570-killed-import-left-signing-keys](1570-killed-import-left-signing-keys.md) | A killed import left a copy of the signing keys |
+| [1571-comment-line-became-the-passphrase](1571-comment-line-became-the-passphrase.md) | A comment line became the passphrase |
+| [1572-device-login-without-pkce](1572-device-login-without-pkce.md) | A device login sent no PKCE challenge |

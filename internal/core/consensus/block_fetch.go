@@ -61,6 +61,17 @@ func (c *Core) requireBlock(block Reference) {
 	}
 }
 
+// abandonFetches moves on from a source that owes a required block. Its bytes can hold a request open for longer than
+// a view lasts, so the next view must not begin with it again (O7).
+func (c *Core) abandonFetches() {
+	for _, entry := range c.fetches {
+		if entry.isRequired && !entry.sendTime.IsZero() {
+			c.fetchSource = (entry.awaitedSource + 1) % len(c.peers)
+		}
+	}
+	c.fetches, c.isReceivingAncestors = nil, false
+}
+
 func (c *Core) hasRoomFor(entry *fetch) bool {
 	if entry != nil && entry.isRequired {
 		return c.blocks.unloggedBytes < 2*holdBytes

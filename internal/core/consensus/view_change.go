@@ -56,7 +56,7 @@ func (c *Core) resetRound() {
 	if c.blocks.unloggedBytes >= holdBytes {
 		c.blocks.removeWhere(func(block storedBlock) bool { return block.getChargedBytes() > 0 })
 	}
-	c.fetches = nil
+	c.abandonFetches()
 }
 
 // advanceViewChange sends VIEW-CHANGE (V2) and, on the primary, NEW-VIEW (V3).

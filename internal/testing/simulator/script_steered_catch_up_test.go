@@ -172,3 +172,41 @@ func TestC8SourceThatSendsOtherBytesIsNotAskedAgain(t *testing.T) {
 	hasInstalled := func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }
 	require.NoError(t, s.RunUntil(15*time.Second, hasInstalled), "C8 violated")
 }
+
+// The liar's bytes hold a request open for longer than a view lasts.
+func TestO7EachViewAsksAnotherSourceForLockedBlock(t *testing.T) {
+	const liar, lagging = 0, 3
+	s := startCluster(t, 4, liar)
+	requireSavedPut(t, s, 0)
+	s.Kill(lagging)
+	_, allowCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
+	var tip *wire.PeerMessage
+	observeMessages(s, func(packet Packet) {
+		if proposal := packet.Message.GetProposal(); proposal != nil && packet.From == liar {
+			tip = &wire.PeerMessage{Body: &wire.PeerMessage_BlockResponse{BlockResponse: proposal.Block}}
+		}
+	})
+	write := s.Put(0)
+	require.NoError(t, s.RunFor(50*time.Millisecond))
+	s.Put(1)
+	require.NoError(t, s.RunFor(50*time.Millisecond))
+	// The liar delivers the tip before the member that was asked, and so becomes the source of its parent.
+	hasPushedTip := false
+	dropMessages(s, func(packet Packet) bool {
+		if packet.From == lagging && isMessageKind(packet, "block_request") && !hasPushedTip {
+			hasPushedTip = true
+			s.Inject(Packet{From: liar, To: lagging, Message: tip})
+			return true
+		}
+		return packet.From == liar && !isMessageKind(packet, "status")
+	})
+	rewriteStatuses(s, []int{liar}, func(_ int, status *wire.Status) { status.RequestedView = status.View + 1 })
+	s.Start(lagging)
+	s.scheduleEvery(20*time.Millisecond, func() {
+		s.companies[lagging].machine.process.handleEvent(node.BytesArriving{Member: liar, ByteCount: 64 << 10})
+	})
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	allowCommits()
+	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return write.IsDone }), "O7 violated")
+	require.True(t, hasPushedTip)
+}
