@@ -52,8 +52,6 @@ type Rotation struct {
 	Timeout *Duration `toml:"timeout,omitempty"`
 	// Database is where the login is tested.
 	Database string `toml:"database,omitempty"`
-	// RewritesConfig permits CONFIG REWRITE on a Redis server without an ACL file.
-	RewritesConfig bool `toml:"rewrite_config,omitempty"`
 	// Command is the program of EngineCommand, and its arguments.
 	Command []string `toml:"command,omitempty"`
 }
@@ -126,8 +124,6 @@ func (r *Rotation) validate(fields *validator, prefix string, hasStatePrefix boo
 			fields.resolvePath(prefix+"command", &r.Command[0])
 		}
 	}
-	fields.requireCondition(prefix+"rewrite_config", !r.RewritesConfig || r.Engine == EngineRedis,
-		`requires engine = "redis"`)
 	hasDatabases := r.Engine == EnginePostgreSQL || r.Engine == EngineMySQL
 	fields.requireCondition(prefix+"database", r.Database == "" || hasDatabases, `requires engine = "postgresql" or "mysql"`)
 	fields.requireCondition(prefix+"period", r.Period.Duration >= minRotationDuration, `must be a duration like "24h", and at least "1s"`)

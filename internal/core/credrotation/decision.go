@@ -29,14 +29,27 @@ func (o Observation) CheckAttempt(policy Policy) error {
 		return &Refusal{"key", errors.New(`its value does not say which user is in use; ` +
 			`save a JSON object with "username" and "password", or delete the key if neither user is`)}
 	case o.HasPasswordCopy:
-		return &Refusal{"key", errors.New(`its value repeats "password" in a connection string, ` +
+		return &Refusal{"key", errors.New(`its value repeats "password" in another field, ` +
 			`which a rotation would invalidate; remove that field`)}
 	}
 	return nil
 }
 
-// ListLoginTests returns the credentials that the caller of NewAttempt must try in order, until the database
-// accepts one. That one is AcceptedCredential.
+// RunLoginTests sets AcceptedCredential and LoginErr. It must precede NewAttempt.
+func (o *Observation) RunLoginTests(policy Policy, checkLogin func(Value) (isRefused bool, err error)) {
+	for _, credential := range o.ListLoginTests(policy) {
+		isRefused, err := checkLogin(credential)
+		if err == nil {
+			o.AcceptedCredential = credential
+			return
+		}
+		if !isRefused && o.LoginErr == nil {
+			o.LoginErr = err
+		}
+	}
+}
+
+// ListLoginTests returns the credentials that RunLoginTests tries in order, until the database accepts one.
 func (o Observation) ListLoginTests(policy Policy) []Value {
 	if o.changesOwnPassword(policy) {
 		// Attempts that cannot log in would prune the record's history, which may have the only valid password.
@@ -46,7 +59,7 @@ func (o Observation) ListLoginTests(policy Policy) []Value {
 		return o.ListAdministratorCredentials(policy)
 	}
 	isFirstRotation := o.Record.PublishedUsername == "" && !o.WasRotated
-	if o.isIntact() || isFirstRotation || o.Record.IsRevoking {
+	if o.IsIntact() || isFirstRotation || o.Record.IsRevoking || o.IsDestroyed {
 		return nil
 	}
 	credentials := []Value{o.GetPublishedCredential(), {o.Record.PublishedUsername, o.Record.PublishedPassword}}
@@ -62,11 +75,12 @@ func (o Observation) ListLoginTests(policy Policy) []Value {
 
 // ListAdministratorCredentials returns the credential of an administrator's URL, and then each other password
 // that its user may have. After a rollback of the URL, the other administrator's may be the only valid one.
+// The pending password is last, so that no rotator tests it, and remembers its refusal, before it is set.
 func (o Observation) ListAdministratorCredentials(policy Policy) []Value {
 	record, credentials := o.Record, []Value{o.GetPublishedCredential()}
 	pending := Value{record.PendingUsername, record.PendingPassword}
 	published := Value{record.PublishedUsername, record.PublishedPassword}
-	for _, credential := range slices.Concat([]Value{pending}, record.RetainedCredentials, []Value{published}) {
+	for _, credential := range slices.Concat(record.RetainedCredentials, []Value{published, pending}) {
 		isLastPublication := credential == published && slices.Contains(policy.Usernames, credential.Username)
 		isCandidate := credential.Username == o.PublishedUsername || isLastPublication
 		if isCandidate && credential.Password != "" && !slices.Contains(credentials, credential) {
@@ -76,10 +90,11 @@ func (o Observation) ListAdministratorCredentials(policy Policy) []Value {
 	return credentials
 }
 
-// NewAttempt decides whether a password may change, and which. Nothing else starts a change. Its error is a Refusal.
+// NewAttempt decides whether a password may change, and which. Nothing else starts a change. Its error is a Refusal
+// or LoginErr.
 //
 // If the key and the record disagree, consumers may hold either user's password. So the attempt only publishes one
-// that works again, unless there is none or an operator has requested a rotation.
+// that works again, unless the database refuses both, or an operator has requested a rotation or destroyed the key.
 //
 // A change sets freshPassword, because the pending password of a restored record may have been published and revoked.
 func NewAttempt(policy Policy, o Observation, freshPassword string) (Attempt, error) {
@@ -87,6 +102,11 @@ func NewAttempt(policy Policy, o Observation, freshPassword string) (Attempt, er
 		return Attempt{}, err
 	}
 	changesOwnPassword, hasAcceptedCredential := o.changesOwnPassword(policy), o.AcceptedCredential != Value{}
+	// A program without is_refused reports no refusal, so a request must suffice.
+	needsRefusal := policy.IsAdministrator || !o.Record.isRequested()
+	if !hasAcceptedCredential && o.LoginErr != nil && needsRefusal {
+		return Attempt{}, o.LoginErr
+	}
 	if changesOwnPassword && !hasAcceptedCredential && !o.canResume(policy) {
 		return Attempt{}, &Refusal{"connection_key", fmt.Errorf(
 			"login refused for every known password of %q; save a working URL", o.PublishedUsername)}

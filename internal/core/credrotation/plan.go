@@ -13,6 +13,10 @@ import (
 
 // Record is the shared state of one credential. Consumers cannot read it.
 type Record struct {
+	// Version is the version of the record's key that a rotator has written. A copy keeps it, and v0.4.0 omits it.
+	Version uint64 `json:"version,omitempty"`
+	// IsUnverified reports that somebody else has written the record's key since the last publication.
+	IsUnverified bool `json:"is_unverified,omitempty"`
 	// Generation counts the published rotations.
 	Generation uint64 `json:"generation"`
 	// RequiredGeneration makes rotations due until Generation reaches it, so a request outlives its process.
@@ -72,6 +76,8 @@ type Observation struct {
 	PublishedTime     time.Time
 	// HasExpiry reports that the store will delete PublishedValue.
 	HasExpiry bool
+	// IsDestroyed reports that the key's current version was destroyed or purged, or never existed.
+	IsDestroyed bool
 	// HasPasswordCopy reports that another field of PublishedValue contains PublishedPassword.
 	HasPasswordCopy bool
 	// WasRotated reports that the key has the metadata of a publication, even if the record is lost.
@@ -83,8 +89,10 @@ type Observation struct {
 	// AdministratorBusyUntil is when an attempt that may have invalidated the connection_key should have ended.
 	AdministratorBusyUntil time.Time
 
-	// AcceptedCredential is the first of ListLoginTests that logs in. It is zero if the database has refused all.
+	// AcceptedCredential is the first of ListLoginTests that logs in. It is zero if none does.
 	AcceptedCredential Value
+	// LoginErr is the first error of ListLoginTests that is no refusal of the password, such as a timeout.
+	LoginErr error
 }
 
 // GetPublishedCredential returns the credential in the key.
@@ -104,19 +112,20 @@ func (o Observation) CopyRecord() Record {
 	return record
 }
 
-// isIntact reports whether the key holds the credential of the last publication, and will keep it.
-func (o Observation) isIntact() bool {
+// IsIntact reports whether the key holds the credential of the last publication, and will keep it.
+func (o Observation) IsIntact() bool {
 	credential := o.GetPublishedCredential()
 	bareValue, _ := json.Marshal(credential) // Strings always encode.
 	isRecorded := credential.Password != "" && credential == Value{o.Record.PublishedUsername, o.Record.PublishedPassword}
 	hasDigest := func(value []byte) bool { return bytes.Equal(o.Record.PublishedDigest, computeDigest(value)) }
-	return !o.HasExpiry && (isRecorded || hasDigest(o.PublishedValue) || hasDigest(bareValue))
+	isPublished := isRecorded || hasDigest(o.PublishedValue) || hasDigest(bareValue)
+	return isPublished && !o.HasExpiry && !o.Record.IsUnverified
 }
 
 // GetDueTime returns when the next attempt should start. It is zero if a rotation was requested or
 // interrupted, or if the key does not hold what a rotator has published.
 func (o Observation) GetDueTime(policy Policy) time.Time {
-	if !o.isIntact() || o.Record.isRequested() || o.Record.PendingPassword != "" {
+	if !o.IsIntact() || o.Record.isRequested() || o.Record.PendingPassword != "" {
 		return time.Time{}
 	}
 	// Each write of the key restarts the period, but frequent writes must not prevent the rotation.

@@ -28,8 +28,6 @@ type Attempt struct {
 	credrotation.Attempt
 	credential *Credential
 	snapshot   snapshot
-	// template is the value whose username and password StepPublish replaces.
-	template []byte
 	// lockVersion is the version of the record that the next write expects, and paddedBytes is as in recordWrite.
 	lockVersion uint64
 	paddedBytes int
@@ -162,11 +160,15 @@ func (a *Attempt) checkNewLogin(ctx context.Context) error {
 
 func (a *Attempt) publishPassword(ctx context.Context) error {
 	c, published := a.credential, a.snapshot.published
-	value, err := c.encodeValue(a.template, a.request.Username, a.request.Password)
+	template, operations, err := c.readTemplate(ctx, a.snapshot)
 	if err != nil {
 		return err
 	}
-	operations := []client.Operation{newPermanentPut(c.Key, value, published.CurrentVersion)}
+	value, err := c.encodeValue(template, a.request.Username, a.request.Password)
+	if err != nil {
+		return err
+	}
+	operations = append(operations, newPermanentPut(c.Key, value, published.CurrentVersion))
 	if period := c.Period.String(); published.CustomMetadata[credrotation.PeriodMetadataName] != period {
 		update := client.MetadataUpdate{SetCustomMetadata: map[string]string{credrotation.PeriodMetadataName: period}}
 		operations = append(operations, client.NewUpdateMetadata(c.Key, update))

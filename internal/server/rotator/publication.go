@@ -3,7 +3,6 @@ package rotator
 import (
 	"bytes"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -31,11 +30,11 @@ func (c *Credential) findPublicationTime(ctx context.Context, current client.Get
 	}
 	first := current.VersionInfo
 	for first.Version > 1 && current.Version-first.Version < maxCopyCount {
-		previous, err := c.rotator.session.GetVersion(ctx, c.Key, first.Version-1)
-		if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) {
+		previous, err := c.readEarlierVersion(ctx, c.Key, first.Version-1)
+		if err != nil {
 			return first.CreatedAt
 		}
-		if err != nil || !bytes.Equal(previous.Value, current.Value) {
+		if previous.Version == 0 || !bytes.Equal(previous.Value, current.Value) {
 			break
 		}
 		first = previous.VersionInfo

@@ -46,6 +46,7 @@ func getPaddedBytes(value []byte) int {
 
 // commitRecord also returns the paddedBytes of the next write.
 func (c *Credential) commitRecord(ctx context.Context, s snapshot, write recordWrite) (client.WriteResult, int, error) {
+	write.record.Version = write.expectedVersion + 1
 	value, err := json.Marshal(write.record)
 	if err != nil {
 		return client.WriteResult{}, 0, err

@@ -43,14 +43,26 @@ func (c *Credential) readSnapshot(ctx context.Context) (s snapshot, err error) {
 			return s, fmt.Errorf("read %s: %w", result.Key, result.Err)
 		}
 	}
-	if s.state.Err == nil && json.Unmarshal(s.state.Value, &s.Record) != nil {
-		return s, fmt.Errorf("the value of %s is no rotator's record; delete that key or change state_prefix", c.stateKey)
+	stored, err := c.selectRecord(ctx, s.state)
+	if err != nil {
+		return s, err
 	}
-	s.RecordTime, s.PublishedValue = s.state.CreatedAt, s.published.Value
+	s.Record, s.RecordTime, s.PublishedValue = stored.Record, stored.CreatedAt, s.published.Value
+	s.IsDestroyed = s.published.IsDestroyed || s.published.CurrentVersion == 0
 	s.PublishedTime = c.findPublicationTime(ctx, s.published)
 	s.PublishedVersion, s.HasExpiry = s.published.CurrentVersion, !s.published.DeletionTime.IsZero()
 	_, s.WasRotated = s.published.CustomMetadata[credrotation.PeriodMetadataName]
 	c.parseCredentials(&s)
+	if c.IsAdministrator() && s.WasRotated && s.Record.PublishedPassword == "" && !s.IsIntact() {
+		// The record is deleted or of v0.4.0, so only the URL's history may have the last published password.
+		previous, err := c.findPreviousCredential(ctx, s)
+		if err != nil {
+			return s, err
+		}
+		if previous.Password != "" {
+			s.Record.PublishedUsername, s.Record.PublishedPassword = previous.Username, previous.Password
+		}
+	}
 	if connectionIndex+1 < len(results) {
 		s.AdministratorBusyUntil = administrator.getBusyTime(results[connectionIndex+1], s.AdministratorUsername)
 	}

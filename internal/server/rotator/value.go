@@ -3,7 +3,8 @@ package rotator
 import (
 	"bytes"
 	"context"
-	"errors"
+	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,6 +13,14 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
+)
+
+// minUniquePasswordBytes is the length from which a password is assumed to occur in no other text by chance.
+const minUniquePasswordBytes = 12
+
+var (
+	percentEscape     = regexp.MustCompile(`%[[:xdigit:]]{2}`)
+	passwordParameter = regexp.MustCompile(`(?i)(password|passwd|pass|pwd|secret)["']?\s*[=:]\s*["'{]?`)
 )
 
 // publishedObject is a credrotation.Value with the other members of its JSON object, such as a host.
@@ -29,13 +38,45 @@ func parseObject(value []byte) (object publishedObject) {
 	return object
 }
 
-// hasPasswordCopy reports whether another member has the password as in a URL or another connection string.
+// hasPasswordCopy reports whether a string in another member contains the password, literally or percent-encoded.
 func (o publishedObject) hasPasswordCopy() bool {
-	members := string(o.OtherMembers)
-	patterns := []string{":" + o.Password + "@", "password=" + o.Password, "Password=" + o.Password}
-	return o.Password != "" && slices.ContainsFunc(patterns, func(text string) bool {
-		return strings.Contains(members, text)
-	})
+	if o.Password == "" {
+		return false
+	}
+	decoder := jsontext.NewDecoder(bytes.NewReader(o.OtherMembers))
+	for {
+		token, err := decoder.ReadToken()
+		if err != nil { // parseObject has validated the members, so this is their end.
+			return false
+		}
+		if token.Kind() != '"' {
+			continue
+		}
+		text := token.String()
+		decoded := percentEscape.ReplaceAllStringFunc(text, func(escape string) string {
+			character, _ := url.PathUnescape(escape) // percentEscape matches only valid escapes.
+			return character
+		})
+		for _, variant := range []string{text, decoded, strings.ReplaceAll(decoded, "+", " ")} {
+			if containsPassword(decoder.StackPointer().LastToken()+"="+variant, o.Password) {
+				return true
+			}
+		}
+	}
+}
+
+// containsPassword reports whether member, which has the form NAME=VALUE, contains password. A short password may
+// also be the name of a database or user, so it counts only between the delimiters of a connection string.
+func containsPassword(member, password string) bool {
+	if len(password) >= minUniquePasswordBytes {
+		return strings.Contains(member, password)
+	}
+	for _, match := range passwordParameter.FindAllStringIndex(member, -1) {
+		if strings.HasPrefix(member[match[1]:], password) {
+			return true
+		}
+	}
+	return strings.Contains(member, ":"+password+"@")
 }
 
 // encodeValue returns template with another username and password.
@@ -51,24 +92,31 @@ func (c *Credential) encodeValue(template []byte, username, password string) ([]
 
 // readTemplate returns the key's latest readable value that names a user, so that its other members outlast a delete
 // or an overwrite. Without one, it returns the current value.
-func (c *Credential) readTemplate(ctx context.Context, s snapshot) ([]byte, error) {
+//
+// It undeletes a soft-deleted current version, which may have the only copy of an edit. The publication must commit
+// the returned operations, which delete that version again.
+func (c *Credential) readTemplate(ctx context.Context, s snapshot) (_ []byte, operations []client.Operation, _ error) {
 	if s.PublishedUsername != "" || !s.WasRotated {
-		return s.PublishedValue, nil
+		return s.PublishedValue, nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
-	defer cancel()
+	if s.published.IsDeleted && !s.IsDestroyed {
+		if _, err := c.rotator.session.Commit(ctx, client.NewUndelete(c.Key, s.PublishedVersion)); err != nil {
+			return nil, nil, err
+		}
+		operations = append(operations, client.NewDelete(c.Key, s.PublishedVersion))
+	}
 	metadata, err := c.rotator.session.GetMetadata(ctx, c.Key)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, version := range slices.Backward(metadata.Versions) {
-		secret, err := c.rotator.session.GetVersion(ctx, c.Key, version.Version)
-		if err != nil && !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDataKey) {
-			return nil, err
+		secret, err := c.readEarlierVersion(ctx, c.Key, version.Version)
+		if err != nil {
+			return nil, nil, err
 		}
 		if object := parseObject(secret.Value); object.Username != "" && !object.hasPasswordCopy() {
-			return secret.Value, nil
+			return secret.Value, operations, nil
 		}
 	}
-	return s.PublishedValue, nil
+	return s.PublishedValue, operations, nil
 }

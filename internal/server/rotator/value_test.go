@@ -16,6 +16,9 @@ func FuzzEncodeValue(f *testing.F) {
 	f.Fuzz(func(t *testing.T, template []byte) {
 		value, err := credential.encodeValue(template, "b", "new")
 		require.NoError(t, err)
+		if parseObject(template).hasPasswordCopy() {
+			require.NotEmpty(t, parseObject(template).OtherMembers)
+		}
 		fields := vaultdata.ParseFields(value)
 		require.Equal(t, "b:new", string(fields["username"])+":"+string(fields["password"]))
 		if parseObject(template).Username != "" {
@@ -24,4 +27,24 @@ func FuzzEncodeValue(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestHasPasswordCopy(t *testing.T) {
+	for _, test := range []struct {
+		password, members string
+		expected          bool
+	}{
+		{"k3Jx/Q9+Zt7w==", `"url": "postgresql://a:k3Jx%2FQ9%2bZt7w%3D%3D@db?load=100%"`, true},
+		{"k3Jx/Q9+Zt7w==", `"replicas": [{"auth": "k3Jx\/Q9\u002bZt7w=="}]`, true},
+		{"a/b", `"url": "postgresql://a:a%2Fb@db"`, true},
+		{"a b", `"url": "jdbc:mysql://db?password=a+b"`, true},
+		{"short", `"odbc": "Server=db;PWD={short}"`, true},
+		{"short", `"dsn": "host=db password = 'short'"`, true},
+		{"short", `"PGPASSWORD": "short"`, true},
+		{"postgres", `"database": "postgres", "url": "postgresql://db/postgres"`, false},
+		{"k3Jx/Q9+Zt7w==", `"host": "db"`, false},
+	} {
+		value := `{"username": "a", "password": "` + test.password + `", ` + test.members + "}"
+		require.Equal(t, test.expected, parseObject([]byte(value)).hasPasswordCopy(), value)
+	}
 }

@@ -26,9 +26,10 @@ const (
 	redisCleanupTimeout = time.Second
 )
 
-var errNoACLFile = &credrotation.Refusal{Field: "rewrite_config", Cause: errors.New(
-	"the Redis server has no aclfile, and cannot start after CONFIG REWRITE if an included file defines a user; " +
-		"configure an aclfile, or set rewrite_config = true if no included file does")}
+// errNoACLFile refuses a server that could only save its users with CONFIG REWRITE. That duplicates each user of the
+// command line or an included file, so that the server cannot start again, and no command shows where one is defined.
+var errNoACLFile = &credrotation.Refusal{Field: "connection_key", Cause: errors.New(
+	"the Redis server has no aclfile, so a restart would undo the rotation; move its users to an aclfile")}
 
 // disableRedisLog keeps the driver's unstructured lines, which repeat its errors, out of the server's log.
 var disableRedisLog = sync.OnceFunc(logging.Disable)
@@ -157,19 +158,16 @@ func formatRedisHash(password string) string {
 	return fmt.Sprintf("#%x", sha256.Sum256([]byte(password)))
 }
 
-// saveUsers writes the users to the file from which the server loads them at a restart, if there is one.
+// saveUsers writes the users to the file from which the server loads them at a restart.
 func (f *redisFence) saveUsers(ctx context.Context) error {
 	err := f.session.Do(ctx, "ACL", "SAVE").Err()
-	if err != nil && strings.Contains(err.Error(), "not configured to use an ACL file") {
-		if !f.request.Rotation.RewritesConfig { // No command shows whether the configuration has an include.
-			return errNoACLFile
-		}
-		err = f.session.ConfigRewrite(ctx).Err()
+	if err == nil {
+		return nil
 	}
-	if err != nil && !strings.Contains(err.Error(), "running without a config file") {
-		return fmt.Errorf("save the users with ACL SAVE or CONFIG REWRITE: %w", err)
+	if strings.Contains(err.Error(), "not configured to use an ACL file") {
+		return errNoACLFile
 	}
-	return nil
+	return fmt.Errorf("ACL SAVE: %w", err)
 }
 
 func (e *redisEngine) CheckLogin(ctx context.Context, request Request) error {

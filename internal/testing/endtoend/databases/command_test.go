@@ -46,7 +46,9 @@ func TestCommandEngine(t *testing.T) {
 		"FailedLogin": f.testFailedLogin, "WrongConfiguration": f.testWrongStoreConfiguration, "OrdinaryWorkload": f.testOrdinaryWorkload,
 		"NewStatePrefix": f.testNewStatePrefix, "OtherFieldsAreKept": f.testOtherFieldsAreKept,
 		"UnknownValueIsRefused": f.testUnknownValueIsRefused, "PublishedValueNeverExpires": f.testPublishedValueNeverExpires,
-		"GrantKeepsPeriod":            f.testGrantKeepsPeriod,
+		"GrantKeepsPeriod":          f.testGrantKeepsPeriod,
+		"RolledBackPendingPassword": f.testRolledBackPendingPassword, "OutageEndsNoPassword": f.testOutageEndsNoPassword,
+		"DeleteKeepsEditedFields": f.testDeleteKeepsEditedFields, "DestroyedValueIsRotated": f.testDestroyedValueIsRotated,
 		"RevocationIsSavedDuringLock": f.testRevocationIsSavedDuringLock,
 		"FailedTestIsReported":        func(t *testing.T) { f.testProgramLosesPassword(t, "exit 1", "failing", 1) },
 		"RefusedPasswordIsReplaced": func(t *testing.T) {

@@ -51,12 +51,22 @@ func (f *fixture) waitForStatus(t *testing.T, rotation config.Rotation, state st
 	})
 }
 
-// requireRefusal requires that `rotator rotate` reports a wrong configuration.
+// requireRefusal requires that `rotator rotate` reports a wrong configuration, with status 2 unless it has written.
 func (f *fixture) requireRefusal(t *testing.T, rotation config.Rotation, expectedError string) {
 	t.Helper()
+	readRecordVersion := func() uint64 {
+		results, err := f.session.GetMany(endtoend.NewContext(t), getStateKey(rotation))
+		require.NoError(t, err)
+		return results[0].CurrentVersion
+	}
+	initialVersion, expectedStatus := readRecordVersion(), 2
 	result := f.runRotator("rotate", f.writeConfig(t, "", rotation), "--all")
 	require.Contains(t, result.Stderr, expectedError)
-	require.Equal(t, 2, result.ExitStatus)
+	require.Contains(t, result.Stderr, "Check the configuration file")
+	if readRecordVersion() != initialVersion {
+		expectedStatus = 1
+	}
+	require.Equal(t, expectedStatus, result.ExitStatus)
 }
 
 func (f *fixture) testOtherFieldsAreKept(t *testing.T) {

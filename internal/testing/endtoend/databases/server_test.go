@@ -225,7 +225,7 @@ func (s *server) createAdministrator(t testing.TB, user credrotation.Value) {
 	statements := map[string]string{
 		config.EnginePostgreSQL: "CREATE ROLE %s LOGIN CREATEROLE PASSWORD '%s'",
 		config.EngineMySQL:      "CREATE USER %s IDENTIFIED BY '%s'\nGRANT CREATE USER ON *.* TO %[1]s\nGRANT SELECT (User, Host) ON mysql.user TO %[1]s",
-		config.EngineRedis:      strings.ReplaceAll("ACL SETUSER %s on >%s +acl +config|rewrite +ping", " ", "\t"),
+		config.EngineRedis:      strings.ReplaceAll("ACL SETUSER %s on >%s +acl +ping", " ", "\t"),
 	}[s.engine]
 	require.NoError(t, s.logIn(t.Context(), superuser, strings.Split(fmt.Sprintf(statements, user.Username, user.Password), "\n")...))
 }

@@ -3,7 +3,6 @@ package databases
 import (
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,8 +27,8 @@ func TestServerSetups(t *testing.T) {
 		"postgresql/PgBouncer": f.testPgBouncer, "postgresql/AdminOption": f.testAdminOption,
 		"postgresql/LaggingStandby": f.testLaggingStandby, "postgresql/DisabledUser": f.testDisabledUser,
 		"mariadb/Lockout": f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
-		"redis/Include": f.testRedisInclude, "redis/ReadOnly": f.testReadOnlyRedis, "redis/FullQuota": f.testFullQuota,
-		"redis/Queue": f.testQueuedAttemptTakesNoLock,
+		"redis/NoACLFile": f.testRedisWithoutACLFile, "redis/ReadOnly": f.testReadOnlyRedis,
+		"redis/FullQuota": f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
 	} {
 		if serverName, _, _ := strings.Cut(name, "/"); slices.Contains(names, serverName) {
 			tests[name] = test
@@ -169,22 +168,25 @@ func (f *fixture) testMySQLPasswordPolicies(t *testing.T) {
 	})
 }
 
-func (f *fixture) testRedisInclude(t *testing.T) {
-	s := f.attachServer(t, startServer(t, "redis", false), "include").server
+func (f *fixture) testRedisWithoutACLFile(t *testing.T) {
+	s := f.attachServer(t, startServer(t, "redis", false), "no-aclfile").server
 	rotation, usersPath := s.createRotation(t, "app"), filepath.Join(s.directory, "users.acl")
 	s.runStatements(t, "ACL\tSAVE")
 	host, port, _ := net.SplitHostPort(s.address)
-	settings := fmt.Sprintf("bind %s\nport %s\ndir %s\n", host, port, s.directory)
-	s.restartProcess(t, "redis-server", s.writeFile(t, "redis.conf", settings+"include "+usersPath+"\n"))
-	f.requireRefusal(t, rotation, "rotation[0].rewrite_config: the Redis server has no aclfile")
-	s.restartProcess(t, s.process.Command...)
-
-	s.restartProcess(t, "redis-server", s.writeFile(t, "redis.conf", settings+readFile(t, usersPath)))
-	configPath := f.writeConfig(t, "", rotation)
-	require.NoError(t, os.WriteFile(configPath, []byte(readFile(t, configPath)+"rewrite_config = true\n"), 0o600))
-	f.requireRotation(t, configPath, "--all")
-	s.restartProcess(t, s.process.Command...)
-	require.NoError(t, s.logIn(t.Context(), f.readPublished(t, rotation.Key)))
+	options := []string{"--bind", host, "--port", port, "--dir", s.directory}
+	var userOptions []string
+	for line := range strings.Lines(readFile(t, usersPath)) {
+		userOptions = append(userOptions, strings.Fields("--"+line)...)
+	}
+	for _, arguments := range [][]string{
+		{s.writeFile(t, "include.conf", "include "+usersPath+"\n")},
+		append([]string{s.writeFile(t, "empty.conf", "")}, userOptions...),
+		userOptions,
+	} {
+		s.restartProcess(t, slices.Concat([]string{"redis-server"}, arguments, options)...)
+		f.requireRefusal(t, rotation, "rotation[0].connection_key: the Redis server has no aclfile")
+		s.restartProcess(t, s.process.Command...)
+	}
 }
 
 // testReadOnlyRedis uses a replica at maxmemory, whose primary is a reserved port without a server.

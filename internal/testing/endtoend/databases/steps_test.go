@@ -53,6 +53,7 @@ func (f engineFixture) testEngine(t *testing.T) {
 		"DeletedURLKeepsPendingPassword":  f.testDeletedURLKeepsPendingPassword,
 		"AdministratorIsNotPublished":     f.testAdministratorIsNotPublished,
 		"RolledBackAdministrators":        f.testRolledBackAdministrators,
+		"RolledBackNamespace":             f.testRolledBackNamespace,
 		"WrongDatabaseKeepsURL":           f.testWrongDatabaseKeepsURL,
 	}
 	for step := credrotation.StepLock; step <= credrotation.StepPublish; step++ {

@@ -1,0 +1,99 @@
+package databases
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/core/credrotation"
+	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+)
+
+// prepareRollback returns the operations that return the key and the record of rotation to their current values.
+func (f *fixture) prepareRollback(t *testing.T, rotation config.Rotation) (operations []client.Operation) {
+	for _, key := range []string{rotation.Key, getStateKey(rotation)} {
+		operations = append(operations, client.NewPut(key, f.readSecret(t, key).Value))
+	}
+	return operations
+}
+
+func (f *fixture) testRolledBackPendingPassword(t *testing.T) {
+	rotation := buildCommandRotation("rolled-back", providerScript, t.TempDir())
+	f.rotateOnce(t, rotation)
+	f.runUntilStep(t, rotation, credrotation.StepLock)
+	rollback := f.prepareRollback(t, rotation)
+	current := f.rotateOnce(t, rotation)
+	f.commitOperations(t, rollback...)
+	require.Equal(t, current, f.rotateOnce(t, rotation))
+	require.Equal(t, "current", f.readStatus(t, rotation).State)
+}
+
+func (f *fixture) testOutageEndsNoPassword(t *testing.T) {
+	directory := t.TempDir()
+	rotation := buildCommandRotation("inconclusive", providerScript, directory)
+	outagePath := filepath.Join(directory, "outage")
+	current := f.rotateOnce(t, rotation)
+	f.commitOperations(t, client.NewDelete(rotation.Key))
+	require.NoError(t, os.WriteFile(outagePath, nil, 0o600))
+	_, err := f.openCredential(t, rotation).StartAttempt(t.Context())
+	require.ErrorContains(t, err, "action test: outage for (redacted)")
+	require.NoError(t, os.Remove(outagePath))
+	require.Equal(t, current, f.rotateOnce(t, rotation))
+}
+
+func (f *fixture) testDeleteKeepsEditedFields(t *testing.T) {
+	rotation := buildCommandRotation("edited", "", "")
+	endtoend.PutValue(t, f.session, rotation.Key, []byte(`{"username":"a","password":"in-use","host":"old.example"}`))
+	f.rotateOnce(t, rotation)
+	edited := strings.Replace(string(f.readSecret(t, rotation.Key).Value), "old.example", "new.example", 1)
+	endtoend.PutValue(t, f.session, rotation.Key, []byte(edited))
+	deletedVersion := f.readSecret(t, rotation.Key).Version
+	f.commitOperations(t, client.NewDelete(rotation.Key))
+	f.rotateOnce(t, rotation)
+	require.Equal(t, edited, string(f.readSecret(t, rotation.Key).Value))
+	_, err := f.session.GetVersion(endtoend.NewContext(t), rotation.Key, deletedVersion)
+	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func (f *fixture) testDestroyedValueIsRotated(t *testing.T) {
+	rotation := buildCommandRotation("destroyed", providerScript, t.TempDir())
+	leaked := f.rotateOnce(t, rotation)
+	for _, removal := range []client.Operation{client.NewDestroy(rotation.Key, 1), client.NewPurge(rotation.Key)} {
+		f.commitOperations(t, removal)
+		require.Equal(t, "due", f.readStatus(t, rotation).State)
+		current := f.rotateOnce(t, rotation)
+		require.NotEqual(t, leaked.Username, current.Username)
+		require.Equal(t, "current", f.readStatus(t, rotation).State)
+		leaked = current
+	}
+}
+
+// testRolledBackNamespace rolls an administrator's URL and record back, also to a time without a record.
+func (f engineFixture) testRolledBackNamespace(t *testing.T) {
+	for userCount := 1; userCount <= 2; userCount++ {
+		name := fmt.Sprint("namespace", userCount)
+		rotation := f.createAdministratorRotation(t, name)
+		if userCount == 2 {
+			rotation.Usernames = []string{name, name + "_b"}
+			f.server.createAdministrator(t, credrotation.Value{Username: name + "_b", Password: "unused"})
+		}
+		initial := client.NewPut(rotation.Key, f.readSecret(t, rotation.Key).Value)
+		f.rotateOnce(t, rotation)
+		for _, rollback := range [][]client.Operation{
+			f.prepareRollback(t, rotation), {initial, client.NewDelete(getStateKey(rotation))},
+		} {
+			for range userCount {
+				f.rotateOnce(t, rotation)
+			}
+			f.commitOperations(t, rollback...)
+			require.Equal(t, "due", f.readStatus(t, rotation).State)
+			require.NoError(t, f.server.logIn(t.Context(), f.rotateOnce(t, rotation)))
+		}
+	}
+}
