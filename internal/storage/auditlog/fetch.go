@@ -126,13 +126,18 @@ func fetchReads(files *Segments, company string, request *wire.AuditFetch) (*wir
 		frames, err := readListedFrames(files, segment.streamName, segment.Segment)
 		page := &wire.AuditPage{Segment: segment.Serial, NewestSegment: segments[len(segments)-1].Serial}
 		_, class := parseStreamName(segment.streamName)
-		if class != regularRecords && segment.isFirst && files.hasDeletedBefore(segment.Serial) {
+		if segment.streamName != company && segment.isFirst && files.hasDeletedBefore(segment.Serial) {
 			page.Frames = append(page.Frames, buildGapFrame(segment.Segment, class))
 		}
+		intactBytes, lastKey := int64(0), segment.FirstKey
 		for _, frame := range frames {
+			intactBytes, lastKey = intactBytes+int64(frameOverheadBytes+len(frame.Content)), frame.LastKey
 			if frame.LastKey >= sinceNs {
 				page.Frames = append(page.Frames, frame.Content)
 			}
+		}
+		if intactBytes < segment.byteCount { // The rest is damaged, or was deleted since it was listed.
+			page.Frames = append(page.Frames, buildGapFrame(Segment{FirstKey: lastKey}, class))
 		}
 		return page, err
 	}

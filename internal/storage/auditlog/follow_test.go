@@ -118,13 +118,3 @@ func TestFollowerGetsRepeatsAtEndOfInterval(t *testing.T) {
 		require.Equal(t, []string{"get key 0 x4"}, cursor.fetchReads(t, recorder))
 	})
 }
-
-func TestDeniedWriteOfAnUnlistedMemberCountsAsLost(t *testing.T) {
-	recorder := newTestRecorder(vfs.NewMem())
-	defer recorder.Start()()
-	recorder.RecordDeniedWrites([]audit.DeniedWrite{{Member: wire.MaxMemberCount - 1, Operation: "delete"}})
-	for range 2 {
-		testCursor{}.fetchReads(t, recorder)
-	}
-	require.EqualValues(t, 1, recorder.GetLostReadCount())
-}

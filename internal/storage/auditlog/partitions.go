@@ -23,25 +23,26 @@ const (
 )
 
 const (
-	// A company's denied and excess records are divided by reader into partitionCount streams each. The largest
-	// stream of a class loses its records first.
+	// A company's denied and excess records are divided by reader into partitionCount streams each, and the regular
+	// records of other companies' readers by company. The largest stream of a class loses its records first.
 	partitionCount = 16
 	// An identity may add 1/allowanceDivisor of the log's budget to the regular records per allowancePeriod.
 	allowanceDivisor    = 4096
 	minAllowanceBytes   = 16 << 10
 	allowancePeriod     = time.Hour
-	maxAllowanceCount   = 1 << 20
 	recordOverheadBytes = 8
+	// maxAllowanceCount bounds the identities of one company that have an allowance.
+	maxAllowanceCount = 1 << 17
 )
 
 var (
 	// classInfixes follow the company in a stream's name. No company's name has a plus sign.
-	classInfixes = [recordClassCount]string{deniedRecords: "+denied", excessRecords: "+excess"}
+	classInfixes = [recordClassCount]string{regularRecords: "+company", deniedRecords: "+denied", excessRecords: "+excess"}
 	// classDivisors give the share of a full log that a class keeps. Regular records keep the rest.
 	classDivisors = [recordClassCount]int64{deniedRecords: 16, excessRecords: 4}
 )
 
-// partition selects one of a company's streams. The zero value selects its regular records.
+// partition selects one of a company's streams. The zero value selects its own identities' regular records.
 type partition struct {
 	class recordClass
 	index uint64
@@ -52,7 +53,7 @@ func (p partition) buildStreamName(company string) string {
 }
 
 func parseStreamName(name string) (company string, class recordClass) {
-	for class := deniedRecords; class < recordClassCount; class++ {
+	for class := range recordClassCount {
 		if company, _, isFound := strings.Cut(name, classInfixes[class]); isFound {
 			return company, class
 		}
@@ -60,13 +61,12 @@ func parseStreamName(name string) (company string, class recordClass) {
 	return name, regularRecords
 }
 
-// readerAllowances counts the bytes of each reader's regular records in the current allowancePeriod.
+// readerAllowances limits the bytes of each reader's regular records in the current allowancePeriod.
 type readerAllowances struct {
 	// seed is secret and differs between replicas, so no reader can choose whose partition it shares.
 	seed       maphash.Seed
 	limitBytes int64
 	startTime  time.Time
-	usedBytes  map[uint64]int64
 }
 
 func newReaderAllowances(logBytes int64) readerAllowances {
@@ -75,24 +75,27 @@ func newReaderAllowances(logBytes int64) readerAllowances {
 }
 
 // renewIfDue starts the next period if the current one has ended.
-func (a *readerAllowances) renewIfDue(now time.Time) {
+func (a *readerAllowances) renewIfDue(now time.Time, streams []*readStream) {
 	if now.Sub(a.startTime) >= allowancePeriod {
-		a.startTime, a.usedBytes = now, map[uint64]int64{}
+		a.startTime = now
+		for _, stream := range streams {
+			stream.usedBytes = map[uint64]int64{}
+		}
 	}
 }
 
-// chargeRead returns the partition that stores a record.
-func (a *readerAllowances) chargeRead(read *audit.Read) partition {
+// chargeRead returns the partition that stores a record of an identity of own.company.
+func (a *readerAllowances) chargeRead(own *readStream, read *audit.Read) partition {
 	hash := maphash.Bytes(a.seed, read.Reader)
 	if read.IsRejected {
 		return partition{deniedRecords, hash % partitionCount}
 	}
-	usedBytes, isKnown := a.usedBytes[hash]
+	usedBytes, isKnown := own.usedBytes[hash]
 	usedBytes += int64(len(read.Reader) + len(read.Target) + recordOverheadBytes)
-	if hasEntry := isKnown || len(a.usedBytes) < maxAllowanceCount; !hasEntry || usedBytes > a.limitBytes {
+	if hasEntry := isKnown || len(own.usedBytes) < maxAllowanceCount; !hasEntry || usedBytes > a.limitBytes {
 		return partition{excessRecords, hash % partitionCount}
 	}
-	a.usedBytes[hash] = usedBytes
+	own.usedBytes[hash] = usedBytes
 	return partition{}
 }
 

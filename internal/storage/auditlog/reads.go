@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
@@ -44,10 +43,28 @@ type readShard struct {
 	_ [cacheLineBytes]byte
 }
 
+// hasSpace reports whether a shard's buffer can take a record with nameBytes without growing.
+func (b *readBuffer) hasSpace(nameBytes int) bool {
+	return len(b.records) < maxShardRecordCount && len(b.names)+nameBytes <= maxShardNameBytes
+}
+
+// appendRecord requires names of at most audit.MaxNameBytes.
+func (b *readBuffer) appendRecord(record bufferedRead, reader, target, operation string) {
+	record.readerLength, record.targetLength = uint16(len(reader)), uint16(len(target))
+	record.operationLength = uint16(len(operation))
+	b.names = append(append(append(b.names, reader...), target...), operation...)
+	b.records = append(b.records, record)
+}
+
+func truncateName(name string) string { return name[:min(len(name), audit.MaxNameBytes)] }
+
+// readBuffers never drops a record. The encoder does not wait for the disk, so only processor time limits it.
 type readBuffers struct {
-	shards       [readShardCount]readShard
-	spare        readBuffer
-	droppedCount atomic.Uint64
+	shards [readShardCount]readShard
+	spare  readBuffer
+	// unbounded holds the records whose callers cannot wait for space: denied writes, of which consensus limits the
+	// rate, and records of a member that GetCompanies does not list yet.
+	unbounded readShard
 }
 
 func (b *readBuffers) allocate() {
@@ -60,7 +77,8 @@ func (b *readBuffers) allocate() {
 	}
 }
 
-// RecordRead records an answered query about keys or data keys. It does not allocate, and retains no argument.
+// RecordRead records an answered query about keys or data keys, and retains no argument. If the buffers are full, it
+// encodes them first, which delays the answer. Otherwise it does not allocate.
 func (r *Recorder) RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer) {
 	rejections := answer.Rejections
 	record := bufferedRead{member: uint16(reader.Member), timeMs: now.UnixMilli(), isRejected: len(rejections) > 0}
@@ -96,22 +114,36 @@ func (r *Recorder) RecordRead(now time.Time, reader *membership.Identity, query 
 	r.bufferRead(record, reader.ID, target, "")
 }
 
-// RecordDeniedWrites takes node.Effects.DeniedWrites.
+// RecordDeniedWrites takes node.Effects.DeniedWrites. It never waits for the encoder.
 func (r *Recorder) RecordDeniedWrites(writes []audit.DeniedWrite) {
 	for _, write := range writes {
 		timeMs := time.Unix(0, write.TimeNs).UnixMilli()
 		record := bufferedRead{member: uint16(write.Member), timeMs: timeMs, kind: audit.KindWrite, isRejected: true}
-		r.bufferRead(record, write.Actor, write.Target, write.Operation)
+		r.bufferUnbounded(record, truncateName(write.Actor), truncateName(write.Target), write.Operation)
 	}
 }
 
-// bufferRead takes the first shard that is free and has space. It waits for a lock only after one
-// round without success.
+func (r *Recorder) bufferUnbounded(record bufferedRead, reader, target, operation string) {
+	r.reads.unbounded.mutex.Lock()
+	defer r.reads.unbounded.mutex.Unlock()
+	r.reads.unbounded.appendRecord(record, reader, target, operation)
+}
+
 func (r *Recorder) bufferRead(record bufferedRead, reader, target, operation string) {
-	reader, target = reader[:min(len(reader), audit.MaxNameBytes)], target[:min(len(target), audit.MaxNameBytes)]
-	record.readerLength, record.targetLength = uint16(len(reader)), uint16(len(target))
-	record.operationLength = uint16(len(operation))
-	nameBytes := len(reader) + len(target) + len(operation)
+	reader, target = truncateName(reader), truncateName(target)
+	for isBuffered := r.tryBufferRead(record, reader, target, operation); !isBuffered; {
+		r.encoderMutex.Lock()
+		// The previous holder of the mutex has usually emptied the buffers.
+		if isBuffered = r.tryBufferRead(record, reader, target, operation); !isBuffered {
+			r.encodeBuffers()
+		}
+		r.encoderMutex.Unlock()
+	}
+}
+
+// tryBufferRead takes the first shard that is free and has space, or returns false. It waits for a lock only after
+// one round without success.
+func (r *Recorder) tryBufferRead(record bufferedRead, reader, target, operation string) bool {
 	firstIndex := rand.Uint32()
 	for attempt := range uint32(2 * readShardCount) {
 		shard := &r.reads.shards[(firstIndex+attempt)%readShardCount]
@@ -120,12 +152,11 @@ func (r *Recorder) bufferRead(record bufferedRead, reader, target, operation str
 		} else if !shard.mutex.TryLock() {
 			continue
 		}
-		if len(shard.records) == maxShardRecordCount || len(shard.names)+nameBytes > maxShardNameBytes {
+		if !shard.hasSpace(len(reader) + len(target) + len(operation)) {
 			shard.mutex.Unlock()
 			continue
 		}
-		shard.names = append(append(append(shard.names, reader...), target...), operation...)
-		shard.records = append(shard.records, record)
+		shard.appendRecord(record, reader, target, operation)
 		isHalfFull := len(shard.records) >= maxShardRecordCount/2 || len(shard.names) >= maxShardNameBytes/2
 		shard.mutex.Unlock()
 		if isHalfFull {
@@ -134,9 +165,9 @@ func (r *Recorder) bufferRead(record bufferedRead, reader, target, operation str
 			default:
 			}
 		}
-		return
+		return true
 	}
-	r.reads.droppedCount.Add(1)
+	return false
 }
 
 // readStream builds the next frame of one company.
@@ -146,14 +177,18 @@ type readStream struct {
 	task    writeTask
 	// restartMarker is nil once a frame that holds it was queued.
 	restartMarker *audit.Read
-	// partitions holds the streams of the company's denied and excess records.
+	// partitions holds the company's other streams.
 	partitions map[partition]*readStream
+	// ownerPartition stores the regular records of the company's identities in the log of each other owner.
+	ownerPartition partition
 	// repeats holds the unstored repeated reads by the company's identities, by interval and Read.AppendKey.
 	repeats map[string]*audit.Read
+	// usedBytes counts the regular records of the company's identities in this allowancePeriod, by hash of the ID.
+	usedBytes map[uint64]int64
 }
 
 func (s *readStream) getPartition(selected partition) *readStream {
-	if selected.class == regularRecords {
+	if selected == (partition{}) {
 		return s
 	}
 	if s.partitions == nil {
@@ -168,18 +203,15 @@ func (s *readStream) getPartition(selected partition) *readStream {
 func (r *Recorder) encodeReads() {
 	r.encoderMutex.Lock()
 	defer r.encoderMutex.Unlock()
+	r.encodeBuffers()
+}
+
+// encodeBuffers requires encoderMutex.
+func (r *Recorder) encodeBuffers() {
 	r.addReadStreams()
-	r.allowances.renewIfDue(time.Now())
-	// The companies of these records are unknown, so each gets the marker.
-	if droppedCount := r.reads.droppedCount.Swap(0); droppedCount > 0 {
-		r.readLog.lostCount.Add(droppedCount)
-		for _, stream := range r.readStreams {
-			r.readLog.addGap(stream.company, droppedCount)
-		}
-	}
-	gaps := r.readLog.takeGaps()
+	r.allowances.renewIfDue(time.Now(), r.readStreams)
 	for _, stream := range r.readStreams {
-		if gapCount := gaps[stream.company]; gapCount > 0 {
+		if gapCount := r.readLog.takeGap(stream.company); gapCount > 0 {
 			stream.appendRead(&audit.Read{Kind: audit.KindGap, TimeMs: time.Now().UnixMilli(), Number: gapCount})
 			stream.task.gapCount = gapCount
 			r.queueReadFrame(stream)
@@ -193,6 +225,11 @@ func (r *Recorder) encodeReads() {
 		r.encodeBuffer(buffer)
 		buffer.records, buffer.names = buffer.records[:0], buffer.names[:0]
 	}
+	r.reads.unbounded.mutex.Lock()
+	buffer := r.reads.unbounded.readBuffer
+	r.reads.unbounded.readBuffer = readBuffer{}
+	r.reads.unbounded.mutex.Unlock()
+	r.encodeBuffer(&buffer)
 	r.endRepeatInterval(time.Now().UnixMilli())
 	r.queueReadFrames()
 }
@@ -224,7 +261,11 @@ func (r *Recorder) encodeReadsAndMarker(company string) {
 func (r *Recorder) addReadStreams() {
 	for member, company := range r.getCompanies() {
 		if member == len(r.readStreams) {
-			r.readStreams = append(r.readStreams, &readStream{company: company, restartMarker: &audit.Read{Kind: audit.KindRestart, TimeMs: r.startTime.UnixMilli()}})
+			r.readStreams = append(r.readStreams, &readStream{
+				company: company, ownerPartition: partition{regularRecords, 1 + uint64(member)%partitionCount},
+				restartMarker: &audit.Read{Kind: audit.KindRestart, TimeMs: r.startTime.UnixMilli()},
+				usedBytes:     map[uint64]int64{},
+			})
 		}
 	}
 }
@@ -245,7 +286,7 @@ func (r *Recorder) encodeBuffer(buffer *readBuffer) {
 			r.addReadStreams()
 		}
 		if int(record.member) >= len(r.readStreams) { // A write can be in the block that adds its member.
-			r.reads.droppedCount.Add(1)
+			r.bufferUnbounded(*record, string(read.Reader), string(read.Target), string(read.Operation))
 			continue
 		}
 		if own := r.readStreams[record.member]; !r.countRepeat(own, &read) {
@@ -257,15 +298,19 @@ func (r *Recorder) encodeBuffer(buffer *readBuffer) {
 // storeRead gives a record to the reader's company and, unless the read was rejected, to the
 // owner. Otherwise any identity could displace an owner's history.
 func (r *Recorder) storeRead(own *readStream, read *audit.Read) {
-	selected := r.allowances.chargeRead(read)
+	selected := r.allowances.chargeRead(own, read)
 	r.appendToStream(own.getPartition(selected), read)
 	if read.IsRejected || own.ownsTarget(read.Target) {
 		return
 	}
 	owner := slices.IndexFunc(r.readStreams, func(stream *readStream) bool { return stream.ownsTarget(read.Target) })
-	if owner >= 0 {
-		r.appendToStream(r.readStreams[owner].getPartition(selected), read)
+	if owner < 0 {
+		return
 	}
+	if selected.class == regularRecords {
+		selected = own.ownerPartition
+	}
+	r.appendToStream(r.readStreams[owner].getPartition(selected), read)
 }
 
 func (s *readStream) ownsTarget(target []byte) bool {

@@ -81,9 +81,10 @@ func TestFailedWriteLeavesGapMarker(t *testing.T) {
 	require.Equal(t, []string{`the audit log "reads" has a gap since this process started`}, recorder.ListAlarms())
 }
 
-func TestFullBuffersDropReadsWithoutAllocation(t *testing.T) {
-	const capacity, batchSize, droppedCount = readShardCount * maxShardRecordCount, 128, 1000
+func TestBuffersFillWithoutAllocation(t *testing.T) {
+	const capacity, batchSize, furtherCount = readShardCount * maxShardRecordCount, 128, 1000
 	recorder, query, answer, now := newTestRecorder(vfs.NewMem()), buildGet("org1/default/key"), &wire.ReadAnswer{}, time.Now()
+	now = now.Add(time.Hour) // The encoder's first pass ends the aggregation of every other interval.
 	recordRead := func() { recorder.RecordRead(now, testReader, query, answer) }
 	// AllocsPerRun also counts the runtime's own allocations. It rounds the mean down, so many runs remove them.
 	// It makes one additional run first.
@@ -92,7 +93,7 @@ func TestFullBuffersDropReadsWithoutAllocation(t *testing.T) {
 			recordRead()
 		}
 	}))
-	require.Zero(t, testing.AllocsPerRun(droppedCount-1, recordRead))
+	require.Zero(t, testing.AllocsPerRun(furtherCount-1, recordRead))
 	for index := range recorder.reads.shards { // The mean would hide the growth of a buffer.
 		shard := &recorder.reads.shards[index]
 		require.Equal(t, []int{maxShardRecordCount, maxShardNameBytes}, []int{cap(shard.records), cap(shard.names)})
@@ -100,7 +101,7 @@ func TestFullBuffersDropReadsWithoutAllocation(t *testing.T) {
 	defer recorder.Start()()
 	reads, _ := listReads(t, recorder)
 	const read = "get org1/default/key 0"
-	expected := []string{"restart  0", fmt.Sprint("gap  ", droppedCount), read, fmt.Sprint(read, " x", capacity-1)}
+	expected := []string{"restart  0", read, fmt.Sprint(read, " x", capacity-1), fmt.Sprint(read, " x", furtherCount)}
 	require.Equal(t, expected, reads)
 }
 

@@ -20,6 +20,7 @@ const (
 	// A segment's name holds its serial number, the key of its first frame and its company.
 	auditNameFormat      = "%020d-%020d-%s"
 	auditKeyRangeBytes   = 16
+	frameOverheadBytes   = diskfile.EnvelopeHeaderBytes + auditKeyRangeBytes + diskfile.ChecksumBytes
 	maxAuditSegmentBytes = 2 << 20
 	minAuditSegmentCount = 32
 )
@@ -63,6 +64,8 @@ type Segments struct {
 	byteCount  int64
 	lastSerial uint64
 	hasNewFile bool
+	// keepsEmptiedStreams replaces a stream's last segment by an empty one, before which a fetch reports the gap.
+	keepsEmptiedStreams bool
 	// pendingError is a failed writeback or close since the last Sync.
 	pendingError error
 	encoded      []byte
@@ -124,7 +127,7 @@ func (s *Segments) Append(company string, frame Frame) error {
 	keyRange := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, frame.FirstKey), frame.LastKey)
 	s.encoded = diskfile.EncodeEnvelopeInto(s.encoded, auditMagic, diskfile.FormatVersion, keyRange, frame.Content)
 	for s.byteCount > 0 && s.byteCount+int64(len(s.encoded)) > s.maxBytes {
-		if err := s.deleteOldestSegment(); err != nil {
+		if err := s.deleteOldestSegment(frame.LastKey); err != nil {
 			return err
 		}
 	}
@@ -169,15 +172,22 @@ func (s *Segments) openStream(company string, firstKey uint64) (*segmentStream, 
 }
 
 // deleteOldestSegment takes from the largest stream of a class, so that no company can displace the
-// history of one that uses less.
-func (s *Segments) deleteOldestSegment() error {
+// history of one that uses less. nextKey is the FirstKey of an empty replacement.
+func (s *Segments) deleteOldestSegment(nextKey uint64) error {
 	largest, evictedClass := &segmentStream{}, s.selectEvictedClass()
 	for name, stream := range s.streams {
 		if _, class := parseStreamName(name); class == evictedClass && stream.byteCount > largest.byteCount {
 			largest = stream
 		}
 	}
-	oldest := s.ListSegments(largest.company)[0]
+	segments := s.ListSegments(largest.company)
+	if s.keepsEmptiedStreams && len(segments) == 1 {
+		_ = largest.closeFile() // The file is deleted next.
+		if _, err := s.openStream(largest.company, nextKey); err != nil {
+			return err
+		}
+	}
+	oldest := segments[0]
 	err := s.deleteFirstSegment(largest)
 	if err == nil && oldest.exportedBytes < oldest.byteCount {
 		s.unexportedBytes.Add(uint64(oldest.byteCount - oldest.exportedBytes))

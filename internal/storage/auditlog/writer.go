@@ -10,9 +10,10 @@ import (
 )
 
 const (
+	// maxQueuedBytes bounds the queued frames of each class.
 	maxQueuedBytes      = 16 << 20
-	queuedOverheadBytes = 128
-	maxQueuedTaskCount  = 1 << 14
+	queuedOverheadBytes = 2 << 10
+	maxQueuedTaskCount  = int(recordClassCount) * maxQueuedBytes / queuedOverheadBytes
 	// stallThreshold is the duration of one disk operation at which the disk counts as stuck.
 	stallThreshold = 2 * time.Second
 )
@@ -39,9 +40,8 @@ type writer struct {
 	// flush, if not nil, supplies the frames instead of queueFrame. It runs at each barrier.
 	flush func(segments *Segments, shouldSync bool) error
 
-	tasks       chan writeTask
-	queuedBytes atomic.Int64
-	segments    atomic.Pointer[Segments]
+	tasks    chan writeTask
+	segments atomic.Pointer[Segments]
 	// taskStartTime is nil while the goroutine is idle.
 	taskStartTime atomic.Pointer[time.Time]
 	lostCount     atomic.Uint64
@@ -51,26 +51,40 @@ type writer struct {
 	lastError error
 	// gaps counts, by company, the lost records that no stored marker reports yet.
 	gaps map[string]uint64
+	// queuedClassBytes and queuedStreamBytes count the frames in tasks.
+	queuedClassBytes  [recordClassCount]int64
+	queuedStreamBytes map[string]int64
+	// queuedGapCounts counts the gap markers in tasks, by company.
+	queuedGapCounts map[string]int64
 }
 
 func newWriter(options Options, name string, maxBytes int64) *writer {
 	return &writer{
-		name:           name,
-		open:           func() (*Segments, error) { return openClusterLog(options, name, maxBytes) },
+		name: name,
+		open: func() (*Segments, error) {
+			segments, err := openClusterLog(options, name, maxBytes)
+			if err == nil {
+				segments.keepsEmptiedStreams = name == readLogName
+			}
+			return segments, err
+		},
 		maxQueuedBytes: min(maxQueuedBytes, maxBytes),
 		tasks:          make(chan writeTask, maxQueuedTaskCount),
 		gaps:           map[string]uint64{},
+
+		queuedStreamBytes: map[string]int64{},
+		queuedGapCounts:   map[string]int64{},
 	}
 }
 
 func (t *writeTask) getQueuedBytes() int64 { return int64(len(t.frame.Content) + queuedOverheadBytes) }
 
-// queueFrame never blocks. It reports whether the frame was queued.
+// queueFrame never blocks. It reports whether the frame was queued. Its calls must not be concurrent.
 func (w *writer) queueFrame(task writeTask) bool {
-	if w.queuedBytes.Load() < w.maxQueuedBytes {
+	if w.hasQueueSpace(task.company) {
 		select {
 		case w.tasks <- task:
-			w.queuedBytes.Add(task.getQueuedBytes())
+			w.countQueuedFrame(&task, 1)
 			return true
 		default:
 		}
@@ -79,19 +93,43 @@ func (w *writer) queueFrame(task writeTask) bool {
 	return false
 }
 
+// hasQueueSpace lets a stream queue only as many bytes as its class has left. So on a slow disk, the largest streams
+// lose their frames while space remains for the others.
+func (w *writer) hasQueueSpace(streamName string) bool {
+	_, class := parseStreamName(streamName)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.queuedStreamBytes[streamName] < w.maxQueuedBytes-w.queuedClassBytes[class]
+}
+
+// countQueuedFrame takes the sign 1 for a frame that enters the queue, and -1 for one that leaves it.
+func (w *writer) countQueuedFrame(task *writeTask, sign int64) {
+	_, class := parseStreamName(task.company)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.queuedClassBytes[class] += sign * task.getQueuedBytes()
+	w.queuedStreamBytes[task.company] += sign * task.getQueuedBytes()
+	if task.gapCount > 0 {
+		w.queuedGapCounts[task.company] += sign
+	}
+}
+
 func (w *writer) addGap(company string, recordCount uint64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.gaps[company] += recordCount
 }
 
-func (w *writer) takeGaps() (gaps map[string]uint64) {
+// takeGap returns the count for a company's next gap marker, or 0. It returns 0 while an earlier marker is queued,
+// because markers of another stream's losses would otherwise take the space of the company's own records.
+func (w *writer) takeGap(company string) uint64 {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.gaps) > 0 {
-		gaps, w.gaps = w.gaps, map[string]uint64{}
+	if w.queuedGapCounts[company] > 0 {
+		return 0
 	}
-	return gaps
+	defer delete(w.gaps, company)
+	return w.gaps[company]
 }
 
 // requestFlush queues a barrier without waiting for it, unless one is queued already.
@@ -176,7 +214,7 @@ func (w *writer) finishTask(task *writeTask, err error) {
 	case task.done != nil:
 		task.done <- nil
 	default:
-		w.queuedBytes.Add(-task.getQueuedBytes())
+		w.countQueuedFrame(task, -1)
 		if err != nil {
 			w.dropFrame(task)
 		}
