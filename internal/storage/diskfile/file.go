@@ -163,11 +163,29 @@ func OpenPrivateFile(fileSystem vfs.FS, path string) (vfs.File, error) {
 		return nil, ClassifyWriteError(err)
 	}
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
-		if err := syscall.Fchmod(int(descriptor), fileMode); err != nil {
+		if err := restrictMode(int(descriptor), syscall.Fchmod); err != nil {
 			return nil, errors.Join(ClassifyWriteError(fmt.Errorf("chmod %s: %w", path, err)), file.Close())
 		}
 	}
 	return file, nil
+}
+
+// restrictMode accepts the mode of another user's file if it admits only the owner and the group. A container can be
+// restarted under another user ID of its volume's group.
+func restrictMode(descriptor int, changeMode func(descriptor int, mode uint32) error) error {
+	const otherUsersMode = 0o007
+	modeErr := changeMode(descriptor, fileMode)
+	if !errors.Is(modeErr, fs.ErrPermission) {
+		return modeErr
+	}
+	var status syscall.Stat_t
+	if err := syscall.Fstat(descriptor, &status); err != nil {
+		return err
+	}
+	if status.Mode&otherUsersMode != 0 {
+		return fmt.Errorf("%w; mode %#o admits other users: remove their access", modeErr, status.Mode&0o777)
+	}
+	return nil
 }
 
 // OverwriteFile writes data at the start of a file and syncs it.
