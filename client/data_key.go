@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -181,8 +182,14 @@ func (s *Session) fetchDataKey(
 		if err == nil {
 			return keys[0], nil
 		}
-		if !errors.Is(err, issuerapi.ErrNotFound) || !cache.waitForMissingWrap(ctx, wrapName{name, s.company}, startTime) {
+		if !errors.Is(err, issuerapi.ErrNotFound) || cache.updateMissingWrap(wrapName{name, s.company}, startTime) {
 			return envelope.DataKey{}, err
+		}
+		select {
+		case <-time.After(missingWrapRetryDelay):
+		case <-ctx.Done(): // The wrap may still arrive, so the error must not match issuerapi.ErrNotFound.
+			return envelope.DataKey{}, fmt.Errorf("%w: %w: no wrap yet of data_key_version=%d in namespace=%s",
+				ErrDataKey, connpool.DescribeContextEnd(ctx), name.Version, name.Namespace)
 		}
 	}
 }
@@ -200,19 +207,6 @@ func (c *dataKeyCache) updateMissingWrap(name wrapName, startTime time.Time) (ha
 	evictIfFull(c.missingWrapTimes)
 	c.missingWrapTimes[name] = time.Now()
 	return true
-}
-
-// waitForMissingWrap reports whether a fetch that began at startTime should be repeated.
-func (c *dataKeyCache) waitForMissingWrap(ctx context.Context, name wrapName, startTime time.Time) bool {
-	if c.updateMissingWrap(name, startTime) {
-		return false
-	}
-	select {
-	case <-time.After(missingWrapRetryDelay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // isWrapUnusable reports an error that concerns one data key version, and not the issuer or the cluster.

@@ -74,4 +74,5 @@ func TestTimeoutOfOneMissingWrapEndsNoWaitForAnother(t *testing.T) {
 	defer cancel()
 	_, err = reader.Get(ctx, otherKey)
 	require.Error(t, ctx.Err(), "the read has not waited: %v", err)
+	require.False(t, client.IsUndecryptable(err), "the wrap may still arrive: %v", err)
 }
