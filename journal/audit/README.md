@@ -22,3 +22,7 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [1260-streaming-reads](1260-streaming-reads.md) | Streaming and aggregating reads |
 | [1530-gap-before-first-change](1530-gap-before-first-change.md) | `audit --follow` skipped lost changes before its first one (`upgrade-8`) |
 | [1532-gap-of-reads-after-restart](1532-gap-of-reads-after-restart.md) | A follower got no `gap` for reads that were deleted before a replica's restart |
+| [1635-one-reader-dropped-others-records](1635-one-reader-dropped-others-records.md) | One workload without a grant made replicas drop another company's read records |
+| [1636-many-readers-erased-an-owners-log](1636-many-readers-erased-an-owners-log.md) | Many readers of one company erased another company's read records |
+| [1637-losses-without-a-gap](1637-losses-without-a-gap.md) | Read records could be missing without a `gap` |
+| [1638-denied-write-of-an-unlisted-member](1638-denied-write-of-an-unlisted-member.md) | The denied write of a member that was not listed yet had no record |

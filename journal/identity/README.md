@@ -64,3 +64,8 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1570-killed-import-left-signing-keys](1570-killed-import-left-signing-keys.md) | A killed import left a copy of the signing keys |
 | [1571-comment-line-became-the-passphrase](1571-comment-line-became-the-passphrase.md) | A comment line became the passphrase |
 | [1572-device-login-without-pkce](1572-device-login-without-pkce.md) | A device login sent no PKCE challenge |
+| [1573-wildcard-scope-was-one-key](1573-wildcard-scope-was-one-key.md) | A scope with a Vault wildcard was applied as one key |
+| [1575-revoked-ca-displaced-from-the-epoch](1575-revoked-ca-displaced-from-the-epoch.md) | A revoked CA could be displaced from the epoch's list |
+| [1576-pair-from-before-a-revocation](1576-pair-from-before-a-revocation.md) | A pair from before a revocation could still be installed |
+| [1577-theft-runbooks-from-the-thiefs-side](1577-theft-runbooks-from-the-thiefs-side.md) | The theft runbooks from the thief's side |
+| [1578-rebuilding-replica-knows-no-revocation](1578-rebuilding-replica-knows-no-revocation.md) | A rebuilding replica knows no revocation (open) |

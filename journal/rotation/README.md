@@ -31,3 +31,10 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1401-plaintext-to-mysql](1401-plaintext-to-mysql.md) | MySQL could receive a password in plaintext |
 | [1402-lagging-read-replica](1402-lagging-read-replica.md) | A lagging read replica refuses a new password (open) |
 | [1500-grant-restarted-the-period](1500-grant-restarted-the-period.md) | A first grant restarted a rotated key's period |
+| [1615-rollback-of-the-key-and-its-record](1615-rollback-of-the-key-and-its-record.md) | A rollback of a key and its record ended the password in use |
+| [1616-rollback-of-the-administrators-namespace](1616-rollback-of-the-administrators-namespace.md) | A rollback of the administrator's namespace locked the rotator out |
+| [1617-timeout-counted-as-a-refusal](1617-timeout-counted-as-a-refusal.md) | A program's timeout counted as a refusal |
+| [1618-outdated-fields-after-a-delete](1618-outdated-fields-after-a-delete.md) | A deleted key returned with outdated fields |
+| [1619-encoded-copy-of-the-password](1619-encoded-copy-of-the-password.md) | An encoded copy of the password was published after its end |
+| [1620-redis-without-an-acl-file](1620-redis-without-an-acl-file.md) | `rewrite_config` was unsafe on two more Redis set-ups |
+| [1621-removal-of-a-leaked-password](1621-removal-of-a-leaked-password.md) | A destroyed password was published again |

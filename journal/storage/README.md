@@ -30,3 +30,4 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [1452-reopening-reset-counters-and-needed-the-issuer](1452-reopening-reset-counters-and-needed-the-issuer.md) | A reopening reset the damage counters, and needed the issuer |
 | [1454-read-errors-of-the-file-system](1454-read-errors-of-the-file-system.md) | Only EIO counted as damage |
 | [1455-two-checkpoints-with-one-sequence](1455-two-checkpoints-with-one-sequence.md) | A replaced checkpoint stayed pinned beside its replacement |
+| [1574-replica-under-another-user-id](1574-replica-under-another-user-id.md) | A replica did not start under another user ID |
