@@ -96,6 +96,10 @@ end, so a consumer's logins fail until it has read the new value. Open database 
 		return nil
 	}
 	return newCredentialsCommand(command, func(call *invocation, credentials []*rotator.Credential) error {
+		// RotateNow reports a failed read for each key.
+		if err := rotator.CheckSharedUsers(command.Context(), credentials); errors.Is(err, config.ErrInvalid) {
+			return newConfigError(err)
+		}
 		record, bar := rotateRecord{Failures: map[string]string{}}, newProgressBar("Credentials", len(credentials), showsProgress)
 		var firstError error
 		rotator.RotateNow(command.Context(), credentials, *revokesPrevious, func(result rotator.Result) {

@@ -68,26 +68,32 @@ func (o Observation) ListLoginTests(policy Policy) []Value {
 	if isKeyUnreliable && !o.Record.isRequested() {
 		slices.Reverse(credentials)
 	}
-	return slices.DeleteFunc(slices.Compact(credentials), func(credential Value) bool {
-		return credential.Password == "" || !slices.Contains(policy.Usernames, credential.Username)
-	})
+	if policy.IsAdministrator {
+		credentials = append(credentials, o.ListAdministratorCredentials(policy)...)
+	}
+	return selectCredentials(credentials, policy.Usernames)
+}
+
+// selectCredentials returns each of credentials once, if it has a password and one of usernames.
+func selectCredentials(credentials []Value, usernames []string) (selected []Value) {
+	for _, credential := range credentials {
+		isUsable := credential.Password != "" && slices.Contains(usernames, credential.Username)
+		if isUsable && !slices.Contains(selected, credential) {
+			selected = append(selected, credential)
+		}
+	}
+	return selected
 }
 
 // ListAdministratorCredentials returns the credential of an administrator's URL, and then each other password
-// that its user may have. After a rollback of the URL, the other administrator's may be the only valid one.
+// that either administrator may have. After a rollback of the URL, the other one's may be the only valid one.
 // The pending password is last, so that no rotator tests it, and remembers its refusal, before it is set.
 func (o Observation) ListAdministratorCredentials(policy Policy) []Value {
-	record, credentials := o.Record, []Value{o.GetPublishedCredential()}
-	pending := Value{record.PendingUsername, record.PendingPassword}
-	published := Value{record.PublishedUsername, record.PublishedPassword}
-	for _, credential := range slices.Concat(record.RetainedCredentials, []Value{published, pending}) {
-		isLastPublication := credential == published && slices.Contains(policy.Usernames, credential.Username)
-		isCandidate := credential.Username == o.PublishedUsername || isLastPublication
-		if isCandidate && credential.Password != "" && !slices.Contains(credentials, credential) {
-			credentials = append(credentials, credential)
-		}
-	}
-	return credentials
+	record, current := o.Record, o.GetPublishedCredential()
+	others := selectCredentials(slices.Concat(record.RetainedCredentials, []Value{
+		{record.PublishedUsername, record.PublishedPassword}, {record.PendingUsername, record.PendingPassword},
+	}), slices.Concat(policy.Usernames, []string{current.Username}))
+	return append([]Value{current}, slices.DeleteFunc(others, func(other Value) bool { return other == current })...)
 }
 
 // NewAttempt decides whether a password may change, and which. Nothing else starts a change. Its error is a Refusal
@@ -124,6 +130,9 @@ func NewAttempt(policy Policy, o Observation, freshPassword string) (Attempt, er
 		}
 		if changesOwnPassword && username != record.PublishedUsername {
 			record.retainCredential(policy, Value{record.PublishedUsername, record.PublishedPassword})
+		}
+		if !changesOwnPassword && username == record.PublishedUsername { // Only the key may have the other's password.
+			record.retainCredential(policy, o.AcceptedCredential)
 		}
 		record.PendingUsername, record.PendingPassword = username, freshPassword
 		record.PendingKeyVersion = o.PublishedVersion
@@ -168,9 +177,10 @@ func (o Observation) selectNextUsername(policy Policy) string {
 	if len(policy.Usernames) == 0 {
 		return o.PublishedUsername
 	}
-	// A revocation tests no login, so it follows the record and reaches both users, whatever happens to the key.
 	usernames := []string{o.AcceptedCredential.Username, o.Record.PublishedUsername, o.PublishedUsername}
-	if policy.IsAdministrator && !o.Record.IsRevoking {
+	if o.Record.IsRevoking { // It follows the record, so it reaches both users whatever happens to the key.
+		usernames = usernames[1:]
+	} else if policy.IsAdministrator {
 		usernames = slices.Insert(usernames, 1, o.PublishedUsername) // The URL must keep working.
 	}
 	for _, username := range usernames {

@@ -181,6 +181,66 @@ func TestAdministratorPasswordIsNeverLost(t *testing.T) {
 	})
 }
 
+// The engine remembers a refusal for a minute, so it must not test the pending password before that is set.
+func TestPendingPasswordIsNotTestedBeforeItIsSet(t *testing.T) {
+	o := Observation{PublishedUsername: "a", PublishedPassword: "outdated", Record: Record{
+		PendingUsername: "a", PendingPassword: "pending", PublishedUsername: "a", PublishedPassword: "published",
+		RetainedCredentials: []Value{{"a", "retained"}},
+	}}
+	credentials := o.ListAdministratorCredentials(Policy{IsAdministrator: true})
+	require.Equal(t, []Value{{"a", "outdated"}, {"a", "retained"}, {"a", "published"}, {"a", "pending"}}, credentials)
+}
+
+var administratorsPolicy = Policy{Usernames: testPolicy.Usernames, IsAdministrator: true}
+
+func TestRevocationReachesBothAdministrators(t *testing.T) {
+	attempt, err := NewAttempt(administratorsPolicy, Observation{
+		Record:            Record{PublishedUsername: "b", PublishedPassword: "new", RequiredGeneration: 1, IsRevoking: true},
+		PublishedUsername: "a", PublishedPassword: "wrong", AcceptedCredential: Value{"a", "leaked"},
+	}, "fresh")
+	require.NoError(t, err)
+	require.Equal(t, "a", attempt.LockedRecord.PendingUsername)
+}
+
+func TestAcceptedAdministratorIsRetained(t *testing.T) {
+	o := Observation{
+		Record:            Record{PublishedUsername: "b", PublishedPassword: "published", RequiredGeneration: 1},
+		PublishedUsername: "a", PublishedPassword: "earlier", AcceptedCredential: Value{"a", "earlier"},
+	}
+	attempt, err := NewAttempt(administratorsPolicy, o, "fresh")
+	require.NoError(t, err)
+	o.Record, o.PublishedPassword = attempt.LockedRecord, "wrong"
+	require.Subset(t, o.ListLoginTests(administratorsPolicy), []Value{{"a", "earlier"}, {"b", "fresh"}})
+}
+
+func TestSelectRecord(t *testing.T) {
+	rotationTime := time.Unix(1000, 0)
+	for name, test := range map[string]struct {
+		// history holds the versions from 1. A nil record is deleted.
+		history  []*Record
+		expected Record
+	}{
+		"v0.4.0": {[]*Record{{Generation: 1}, {Generation: 1, IsLocked: true}}, Record{Generation: 1, IsLocked: true}},
+		"rollback to v0.4.0": {
+			[]*Record{{Generation: 1}, {Generation: 2}, {Generation: 1}}, Record{Generation: 2, IsUnverified: true},
+		},
+		"copy after a delete": {
+			[]*Record{{Version: 1}, nil, {Version: 1, RotationTime: rotationTime}}, Record{Version: 1, IsUnverified: true},
+		},
+	} {
+		readVersion := func(version uint64) (StoredRecord, error) {
+			if record := test.history[version-1]; record != nil {
+				return StoredRecord{Record: *record, Version: version}, nil
+			}
+			return StoredRecord{}, nil
+		}
+		current, _ := readVersion(uint64(len(test.history)))
+		selected, err := SelectRecord(current, readVersion)
+		require.NoError(t, err)
+		require.Equal(t, test.expected, selected.Record, name)
+	}
+}
+
 func TestRecordOfEarlierReleaseKeepsWorking(t *testing.T) {
 	// The digest is that of {"username":"a","password":"p"}, as v0.4.0 encoded it.
 	digest, _ := json.Marshal(computeDigest([]byte(`{"username":"a","password":"p"}`)))

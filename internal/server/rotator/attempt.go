@@ -16,6 +16,8 @@ const (
 	// passwordSuffix satisfies policies that require each class of character. It needs no escaping in a URL or a shell.
 	passwordSuffix = "-aZ9"
 	maxErrorLength = 1000
+	// replicaTimeoutDivisor limits the wait for read replicas to that fraction of the rotation's timeout.
+	replicaTimeoutDivisor = 3
 )
 
 var (
@@ -149,7 +151,24 @@ func (a *Attempt) confirmLock(ctx context.Context) error {
 	return current.CheckAttempt(a.credential.policy)
 }
 
+// waitForReplicas delays the publication until consumers can also log in at read replicas. It has a timeout, because
+// a deliberately delayed replica must not prevent rotations. A revocation and an administrator's URL do not wait.
+func (a *Attempt) waitForReplicas(ctx context.Context) {
+	c := a.credential
+	replicated, isReplicated := a.engine.(engine.ReplicatedEngine)
+	if !isReplicated || a.LockedRecord.IsRevoking || c.IsAdministrator() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.GetTimeout()/replicaTimeoutDivisor)
+	defer cancel()
+	if err := replicated.WaitForReplicas(ctx); err != nil {
+		c.rotator.logger.Warn("cannot confirm that every read replica has the new password; publishing it",
+			"key", c.Key, "error", c.describeError(err, a.snapshot))
+	}
+}
+
 func (a *Attempt) checkNewLogin(ctx context.Context) error {
+	a.waitForReplicas(ctx)
 	request := a.request
 	if a.ChangesOwnPassword { // The database was tested before the change, and must not keep the URL invalid now.
 		rotation := *request.Rotation

@@ -37,6 +37,9 @@ func (r *Rotator) checkConfiguration(ctx context.Context) error {
 	for {
 		err := runConcurrently(ctx, r.databases, maxConcurrentReads, checkDatabase)
 		if err == nil {
+			err = CheckSharedUsers(ctx, r.credentials)
+		}
+		if err == nil {
 			err = r.checkWriteAccess(ctx)
 		}
 		if err == nil || errors.Is(err, config.ErrInvalid) || ctx.Err() != nil {

@@ -11,8 +11,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
 
-// readEarlierVersion returns a zero Secret for a version that is deleted, destroyed, pruned or not decryptable.
-func (c *Credential) readEarlierVersion(ctx context.Context, key string, version uint64) (client.Secret, error) {
+// readOptionalVersion returns a zero Secret for a version that is deleted, destroyed, pruned or not readable.
+func (c *Credential) readOptionalVersion(ctx context.Context, key string, version uint64) (client.Secret, error) {
 	secret, err := c.rotator.session.GetVersion(ctx, key, version)
 	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataKey) || errors.Is(err, client.ErrDenied) {
 		return client.Secret{}, nil
@@ -37,7 +37,7 @@ func (c *Credential) selectRecord(ctx context.Context, state client.GetResult) (
 			c.stateKey)
 	}
 	return credrotation.SelectRecord(current, func(version uint64) (credrotation.StoredRecord, error) {
-		secret, err := c.readEarlierVersion(ctx, c.stateKey, version)
+		secret, err := c.readOptionalVersion(ctx, c.stateKey, version)
 		return parseRecord(secret), err
 	})
 }
@@ -47,7 +47,7 @@ func (c *Credential) selectRecord(ctx context.Context, state client.GetResult) (
 func (c *Credential) findPreviousCredential(ctx context.Context, s snapshot) (credrotation.Value, error) {
 	server, err := engine.ReplaceURLCredential(string(s.PublishedValue), "", "")
 	for version := s.PublishedVersion; err == nil && version > 1; version-- {
-		secret, err := c.readEarlierVersion(ctx, c.Key, version-1)
+		secret, err := c.readOptionalVersion(ctx, c.Key, version-1)
 		if err != nil || s.PublishedVersion-version == retainedVersionCount {
 			return credrotation.Value{}, err
 		}

@@ -30,7 +30,7 @@ func (c *Credential) findPublicationTime(ctx context.Context, current client.Get
 	}
 	first := current.VersionInfo
 	for first.Version > 1 && current.Version-first.Version < maxCopyCount {
-		previous, err := c.readEarlierVersion(ctx, c.Key, first.Version-1)
+		previous, err := c.readOptionalVersion(ctx, c.Key, first.Version-1)
 		if err != nil {
 			return first.CreatedAt
 		}

@@ -28,6 +28,7 @@ type Rotator struct {
 	metrics     *metrics
 	credentials []*Credential
 	databases   []*database
+	logClock    logClock
 }
 
 // Credential is one [[rotation]] table.
@@ -40,6 +41,8 @@ type Credential struct {
 	policy   credrotation.Policy
 	// dueTimeNs is when the next rotation is or was due, according to the last read.
 	dueTimeNs atomic.Int64
+	// refusedVersion is the key's last version whose password was refused in repairPasswords, which alone uses it.
+	refusedVersion uint64
 	// publication is the last complete result of findPublicationTime.
 	publication atomic.Pointer[publication]
 }
@@ -64,6 +67,7 @@ type database struct {
 // New returns a rotator, without any I/O. The caller must call Close.
 func New(settings *config.Rotator, session *client.Session, readTimeout time.Duration, logger *slog.Logger) *Rotator {
 	r := &Rotator{session: session, readTimeout: readTimeout, logger: logger, metrics: newMetrics()}
+	r.logClock.getStatus = session.GetStatus
 	databases := map[[2]string]*database{}
 	for index := range settings.Rotations {
 		rotation := &settings.Rotations[index]

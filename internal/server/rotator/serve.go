@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
@@ -88,7 +89,10 @@ func (c *Credential) rotateIfDue(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	c.recordDueTime(s.GetDueTime(c.policy))
-	delay := time.Until(s.GetStartTime(c.policy))
+	delay, err := c.computeStartDelay(ctx, s.Observation)
+	if err != nil {
+		return 0, err
+	}
 	switch {
 	case delay <= 0:
 		if err := c.runAttempt(ctx, s); err != nil {
@@ -103,6 +107,17 @@ func (c *Credential) rotateIfDue(ctx context.Context) (time.Duration, error) {
 	}
 }
 
+// computeStartDelay returns the time until the next attempt may start. A period must also have ended in log time.
+func (c *Credential) computeStartDelay(ctx context.Context, o credrotation.Observation) (time.Duration, error) {
+	delay, dueTime := time.Until(o.GetStartTime(c.policy)), o.GetDueTime(c.policy)
+	if delay > 0 || dueTime.IsZero() {
+		return delay, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
+	defer cancel()
+	return c.rotator.logClock.computeDelay(ctx, dueTime)
+}
+
 // repairPasswords tests the published passwords in turn, because a restore or a failover of the database, or a
 // restore of the store, can undo a change. After a repair it tests the next one at once.
 func (d *database) repairPasswords(ctx context.Context) {
@@ -111,9 +126,7 @@ func (d *database) repairPasswords(ctx context.Context) {
 		if !isRepaired {
 			retry.SleepFor(ctx, loginCheckInterval)
 		}
-		// A refused administrator can repair nothing.
-		c := d.credentials[index%len(d.credentials)]
-		isRepaired = !c.IsAdministrator() && c.rotateIfRefused(ctx)
+		isRepaired = d.credentials[index%len(d.credentials)].rotateIfRefused(ctx)
 	}
 }
 
@@ -123,11 +136,18 @@ func (c *Credential) rotateIfRefused(ctx context.Context) (isRepaired bool) {
 	if err != nil || s.GetDueTime(c.policy).IsZero() || s.CheckAttempt(c.policy) != nil {
 		return false
 	}
+	// Further refused logins could lock an administrator's account.
+	if c.IsAdministrator() && c.refusedVersion == s.PublishedVersion && s.Record.LastError != "" {
+		return false
+	}
 	err = c.describeError(c.checkLogin(ctx, s, s.GetPublishedCredential()), s)
+	if errors.Is(err, engine.ErrPasswordRefused) {
+		c.refusedVersion = s.PublishedVersion
+	}
 	mayBeRefused := errors.Is(err, engine.ErrLoginRefused) || (err != nil && c.Engine == config.EngineCommand)
 	switch {
 	case ctx.Err() != nil:
-	case errors.Is(err, engine.ErrPasswordRefused):
+	case errors.Is(err, engine.ErrPasswordRefused) && !c.IsAdministrator(): // A refused administrator can repair nothing.
 		c.rotator.logger.Warn("the database refuses the published password; rotating", "key", c.Key, "error", err)
 		// If s is outdated, that generation is already published.
 		return c.rotateNow(ctx, &rotationRequest{requiredGeneration: s.ComputeRequiredGeneration(c.policy, false)}) == nil

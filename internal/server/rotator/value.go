@@ -110,7 +110,7 @@ func (c *Credential) readTemplate(ctx context.Context, s snapshot) (_ []byte, op
 		return nil, nil, err
 	}
 	for _, version := range slices.Backward(metadata.Versions) {
-		secret, err := c.readEarlierVersion(ctx, c.Key, version.Version)
+		secret, err := c.readOptionalVersion(ctx, c.Key, version.Version)
 		if err != nil {
 			return nil, nil, err
 		}

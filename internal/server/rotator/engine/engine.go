@@ -47,6 +47,12 @@ type Engine interface {
 	Close()
 }
 
+// ReplicatedEngine is an Engine whose server lists its read replicas.
+type ReplicatedEngine interface {
+	// WaitForReplicas returns nil once each replica is known to have applied all changes that preceded the call.
+	WaitForReplicas(ctx context.Context) error
+}
+
 // Fence is a prepared change. It is bound to one connection, and never reconnects.
 type Fence interface {
 	// ApplyChange makes the change durable. It returns the password in effect, which only a program can choose.

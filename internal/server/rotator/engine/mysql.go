@@ -42,7 +42,7 @@ func newMySQL(connection string) (Engine, error) {
 	query.Set("tls", cmp.Or(query.Get("tls"), "preferred"))
 	query.Set("charset", "utf8mb4") // The quoting of names assumes it.
 	query.Del("collation")
-	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "3306"))
+	address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), defaultPorts[parsed.Scheme]))
 	settings, err := mysql.ParseDSN("tcp(" + address + ")/?" + query.Encode())
 	if err != nil {
 		return nil, errInvalidParameters

@@ -57,6 +57,9 @@ func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
 	settings.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec // A pooler may lack prepared statements.
 	settings.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"    // The quoting of names assumes it.
 	settings.ConnConfig.RuntimeParams["application_name"] = "heptad-rotator"
+	settings.BeforeConnect = func(ctx context.Context, connection *pgx.ConnConfig) error {
+		return selectPrimary(ctx, &connection.Config)
+	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), settings)
 	return &postgreSQLEngine{pool: pool, guard: newLoginGuard()}, err
 }
@@ -128,6 +131,12 @@ func (e *postgreSQLEngine) OpenFence(ctx context.Context, request Request) (Fenc
 		connection.Release()
 		return nil, err
 	}
+	// A session that has logged in with the new password needs no change, whose COMMIT would wait for a missing
+	// synchronous standby again, and so keep the administrator's URL invalid.
+	if login := e.pool.Config().ConnConfig; request.Username == login.User && request.Password == login.Password {
+		connection.Release()
+		return appliedFence{request.Password}, nil
+	}
 	// ALTER ROLE takes no parameters. The verifier has no quote or backslash.
 	_, err = connection.Exec(ctx, fmt.Sprintf(`BEGIN;
 SET LOCAL idle_in_transaction_session_timeout = '%[1]ds'; SET LOCAL lock_timeout = '%[1]ds';
@@ -139,6 +148,13 @@ ALTER ROLE %s PASSWORD '%s'`, request.getTimeoutSeconds(), pgx.Identifier{reques
 	}
 	return &postgreSQLFence{connection: connection, request: request}, nil
 }
+
+// appliedFence stands for a change that has taken effect.
+type appliedFence struct{ password string }
+
+func (f appliedFence) ApplyChange(context.Context) (string, error) { return f.password, nil }
+
+func (f appliedFence) Close() {}
 
 type postgreSQLFence struct {
 	connection *pgxpool.Conn
@@ -155,13 +171,23 @@ func (f *postgreSQLFence) Close() { f.connection.Release() }
 
 func (e *postgreSQLEngine) CheckLogin(ctx context.Context, request Request) error {
 	settings := &e.pool.Config().ConnConfig.Config
-	logIn := func() error { return logInToPostgreSQL(ctx, settings, request.Rotation.Database) }
 	// A URL without a password leaves it to the environment.
 	if request.Username == settings.User && cmp.Or(request.Password, settings.Password) == settings.Password {
-		return e.guard.runLogin(ctx, logIn)
+		return e.guard.runLogin(ctx, func() error {
+			if err := selectPrimary(ctx, settings); err != nil {
+				return classifyPostgreSQLError(err)
+			}
+			return logInToPostgreSQL(ctx, settings, request.Rotation.Database)
+		})
+	}
+	if len(splitHosts(settings)) > 1 {
+		err := e.guard.runLogin(ctx, func() error { return classifyPostgreSQLError(selectPrimary(ctx, settings)) })
+		if err != nil { // It is not wrapped, because a refusal of the administrator is none of the request's password.
+			return errors.New("as the administrator: " + err.Error())
+		}
 	}
 	settings.User, settings.Password = request.Username, request.Password
-	return logIn()
+	return logInToPostgreSQL(ctx, settings, request.Rotation.Database)
 }
 
 func logInToPostgreSQL(ctx context.Context, settings *pgconn.Config, database string) error {

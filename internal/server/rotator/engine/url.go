@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -13,6 +15,10 @@ var (
 	mySQLSchemes      = []string{"mysql", "mariadb"}
 	redisSchemes      = []string{"redis", "rediss"}
 	allSchemes        = slices.Concat(postgreSQLSchemes, mySQLSchemes, redisSchemes)
+
+	defaultPorts = map[string]string{
+		"postgresql": "5432", "postgres": "5432", "mysql": "3306", "mariadb": "3306", "redis": "6379", "rediss": "6379",
+	}
 
 	// errInvalidParameters replaces a driver's error, which may quote the URL.
 	errInvalidParameters = errors.New("the URL has an invalid port, path or query parameter, or names an unreadable file")
@@ -60,6 +66,16 @@ func GetURLUsername(connection string) string {
 		return redisDefaultUser
 	}
 	return parsed.User.Username()
+}
+
+// GetURLAddress returns the HOST:PORT of an administrator's URL, or "" if it has no host.
+func GetURLAddress(connection string) string {
+	parsed, err := parseURL(connection, allSchemes)
+	if err != nil || parsed.Host == "" {
+		return ""
+	}
+	port := cmp.Or(parsed.Query().Get("port"), parsed.Port(), defaultPorts[parsed.Scheme])
+	return net.JoinHostPort(strings.ToLower(cmp.Or(parsed.Query().Get("host"), parsed.Hostname())), port)
 }
 
 // GetURLPassword returns the password before the host of an administrator's URL, or "" if there is none.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/rotator"
@@ -214,6 +215,33 @@ func (f engineFixture) testWrongDatabaseKeepsURL(t *testing.T) {
 	f.requireRefusal(t, rotation, "rotation[0].database: ")
 	f.requireConfigError(t, rotation, "rotation[0].database: ")
 	require.NoError(t, f.server.logIn(t.Context(), f.readPublished(t, rotation.Key)))
+}
+
+func (f engineFixture) testSharedUserIsRefused(t *testing.T) {
+	rotation, owner := f.server.createRotation(t, "shared"), f.createAdministratorRotation(t, "shared_owner")
+	sameUsers, sameAdministrator := rotation, rotation
+	sameUsers.Key, sameUsers.ConnectionKey = rotation.Key+"-second", owner.Key
+	sameAdministrator.Usernames = []string{"shared_owner", "shared_b"}
+	for _, rotations := range [][]config.Rotation{{rotation, sameUsers}, {sameAdministrator, owner}} {
+		configPath, expectedError := f.writeConfig(t, "", rotations...), "is also a user of the connection_key "+owner.Key
+		result := f.runRotator("rotate", configPath, rotation.Key)
+		require.Contains(t, result.Stderr, expectedError)
+		require.Equal(t, 2, result.ExitStatus)
+		requireStartError(t, configPath, expectedError)
+	}
+}
+
+func (f engineFixture) testRefusedAdministratorIsReported(t *testing.T) {
+	rotation := f.createAdministratorRotation(t, "changed")
+	f.rotateOnce(t, rotation)
+	metricsAddress := porttest.ReserveAddress(t)
+	startProcess(t, "heptad", "rotator", "--config", f.writeConfig(t, metricsAddress, rotation))
+	waitForPage(t, metricsAddress+"/readyz", "^ok")
+	outside := rotation
+	outside.Key, outside.ConnectionKey = rotation.Key+"-outside", rotation.Key+"-outside"
+	endtoend.PutValue(t, f.session, outside.Key, f.readSecret(t, rotation.Key).Value)
+	f.rotateOnce(t, outside)
+	f.waitForStatus(t, rotation, "failing", 1)
 }
 
 // testFullQuota lowers the quota below the usage while the URL is invalid. It uses org2, which no other test does.

@@ -1,12 +1,15 @@
 package databases
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,7 +29,9 @@ func TestServerSetups(t *testing.T) {
 	for name, test := range map[string]func(*testing.T){
 		"postgresql/PgBouncer": f.testPgBouncer, "postgresql/AdminOption": f.testAdminOption,
 		"postgresql/LaggingStandby": f.testLaggingStandby, "postgresql/DisabledUser": f.testDisabledUser,
-		"mariadb/Lockout": f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
+		"postgresql/WaitsForStandby": f.testPublicationWaitsForStandby, "postgresql/MultipleHosts": f.testMultipleHosts,
+		"postgresql/MissingSynchronousStandby": f.testMissingSynchronousStandby,
+		"mariadb/Lockout":                      f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
 		"redis/NoACLFile": f.testRedisWithoutACLFile, "redis/ReadOnly": f.testReadOnlyRedis,
 		"redis/FullQuota": f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
 	} {
@@ -110,22 +115,91 @@ func (f *fixture) testAdminOption(t *testing.T) {
 	}
 }
 
-func (f *fixture) testLaggingStandby(t *testing.T) {
-	s := f.attachServer(t, startServer(t, "postgresql", false), "standby").server
-	rotation := s.createRotation(t, "app")
-	previous := f.rotateOnce(t, rotation)
+// startStandby returns a PostgreSQL standby of s that replays each commit after applyDelay, once it is connected.
+func (s *server) startStandby(t *testing.T, applyDelay string) *server {
 	standby := &server{engine: s.engine, address: porttest.ReserveAddress(t)}
 	host, port, _ := net.SplitHostPort(standby.address)
 	dataDirectory := filepath.Join(s.directory, "standby")
 	runProgram(t, append(buildUnprivilegedPrefix(), "pg_basebackup", "--dbname", s.buildURL(s.address, superuser),
 		"--pgdata", dataDirectory, "--write-recovery-conf", "--checkpoint=fast", "--no-sync")...)
 	standby.process = startProcess(t, append(buildUnprivilegedPrefix(), "postgres", "-D", dataDirectory,
-		"-h", host, "-p", port, "-k", "", "-N", "200", "-F", "-c", "recovery_min_apply_delay=1h")...)
+		"-h", host, "-p", port, "-k", "", "-N", "200", "-F", "-c", "recovery_min_apply_delay="+applyDelay)...)
 	t.Cleanup(func() { standby.crashProcess(t) })
-	endtoend.WaitUntil(t, func() error { return standby.logIn(t.Context(), previous) })
+	endtoend.WaitUntil(t, func() error { return standby.logIn(t.Context(), superuser) })
+	endtoend.WaitUntil(t, func() error {
+		return s.logIn(t.Context(), superuser, "SELECT 1 / count(*) FROM pg_stat_replication WHERE state = 'streaming'")
+	})
+	return standby
+}
+
+func (f *fixture) testLaggingStandby(t *testing.T) {
+	s := f.attachServer(t, startServer(t, "postgresql", false), "standby").server
+	rotation := s.createRotation(t, "app")
+	previous := f.rotateOnce(t, rotation)
+	standby := s.startStandby(t, "1h")
+	require.NoError(t, standby.logIn(t.Context(), previous))
 	published := f.rotateOnce(t, rotation)
 	err := standby.logIn(t.Context(), published)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+}
+
+func (f *fixture) testPublicationWaitsForStandby(t *testing.T) {
+	s := f.attachServer(t, startServer(t, "postgresql", false), "waiting").server
+	rotation := s.createRotation(t, "app")
+	standby := s.startStandby(t, "1s")
+	attempt := f.runUntilStep(t, rotation, credrotation.StepApply)
+	startTime := time.Now()
+	attempt.RunStep(endtoend.NewContext(t))
+	require.GreaterOrEqual(t, time.Since(startTime), stepTimeout/3, "the standby's position is not visible")
+
+	s.runStatements(t, "GRANT pg_read_all_stats TO "+administrator.Username)
+	rotation.Timeout = &config.Duration{Duration: time.Hour}
+	attempt, err := f.openCredential(t, rotation).StartAttempt(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, finishAttempt(t, attempt))
+	require.NoError(t, standby.logIn(t.Context(), f.readPublished(t, rotation.Key)))
+}
+
+// testMultipleHosts lists a standby first, which refuses each new password.
+func (f *fixture) testMultipleHosts(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "postgresql", false), "hosts")
+	s := e.server
+	rotation, dependent := e.createAdministratorRotation(t, "owner"), s.createRotation(t, "app")
+	dependent.ConnectionKey = rotation.Key
+	addresses := s.startStandby(t, "1h").address + "," + s.address
+	connection := s.buildURL(addresses, f.readPublished(t, rotation.Key)) + "&target_session_attrs=read-write"
+	endtoend.PutValue(t, f.session, rotation.Key, []byte(connection))
+	f.runUntilStep(t, rotation, credrotation.StepApply)
+	require.NoError(t, s.logIn(t.Context(), f.rotateOnce(t, rotation)))
+	current := f.rotateOnce(t, dependent)
+	require.NoError(t, s.logIn(t.Context(), current))
+	f.commitOperations(t, client.NewDelete(dependent.Key))
+	require.Equal(t, current, f.rotateOnce(t, dependent))
+}
+
+// testMissingSynchronousStandby cancels the wait of COMMIT, which makes the change visible.
+func (f *fixture) testMissingSynchronousStandby(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "postgresql", false), "synchronous")
+	s, rotation := e.server, e.createAdministratorRotation(t, "owner")
+	s.restartProcess(t, append(s.process.Command, "-c", "synchronous_standby_names=missing")...)
+	endtoend.WaitUntil(t, func() error {
+		attempt := f.runUntilStep(t, rotation, credrotation.StepConfirm)
+		var hasReturned atomic.Bool
+		go func() {
+			attempt.RunStep(t.Context())
+			hasReturned.Store(true)
+		}()
+		endtoend.WaitUntil(t, func() error {
+			s.runStatements(t, "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+			if !hasReturned.Load() {
+				return errors.New("COMMIT has not returned")
+			}
+			return nil
+		})
+		record := attempt.LockedRecord
+		return s.logIn(t.Context(), credrotation.Value{Username: record.PendingUsername, Password: record.PendingPassword})
+	})
+	require.NoError(t, s.logIn(t.Context(), f.rotateOnce(t, rotation)))
 }
 
 func (f *fixture) testLockout(t *testing.T) {

@@ -20,6 +20,9 @@ import (
 // generatedPasswordSuffix ends every password that a rotator generates.
 const generatedPasswordSuffix = "-aZ9"
 
+// stepTimeout is the rotation's timeout in runUntilStep.
+const stepTimeout = 2 * time.Second
+
 // runSubtests runs tests concurrently whatever -parallel is, since they mostly wait for timeouts.
 func runSubtests(t *testing.T, tests map[string]func(*testing.T)) {
 	var group sync.WaitGroup
@@ -54,6 +57,8 @@ func (f engineFixture) testEngine(t *testing.T) {
 		"AdministratorIsNotPublished":     f.testAdministratorIsNotPublished,
 		"RolledBackAdministrators":        f.testRolledBackAdministrators,
 		"RolledBackNamespace":             f.testRolledBackNamespace,
+		"SharedUserIsRefused":             f.testSharedUserIsRefused,
+		"RefusedAdministratorIsReported":  f.testRefusedAdministratorIsReported,
 		"WrongDatabaseKeepsURL":           f.testWrongDatabaseKeepsURL,
 	}
 	for step := credrotation.StepLock; step <= credrotation.StepPublish; step++ {
@@ -70,7 +75,7 @@ func (f engineFixture) testEngine(t *testing.T) {
 // runUntilStep starts an attempt of a new rotator, and returns it after lastStep. The database ends its fence
 // after 2 s, so an attempt that a busy machine delays that long is repeated.
 func (f *fixture) runUntilStep(t *testing.T, rotation config.Rotation, lastStep credrotation.Step) (attempt *rotator.Attempt) {
-	rotation.Timeout = &config.Duration{Duration: 2 * time.Second}
+	rotation.Timeout = &config.Duration{Duration: stepTimeout}
 	credential := f.openCredential(t, rotation)
 	endtoend.WaitUntil(t, func() (err error) {
 		attempt, err = credential.StartAttempt(t.Context())
