@@ -70,7 +70,8 @@ func (r *Rotator) checkWriteAccess(ctx context.Context) error {
 		addProbe(config.FormatRotationField(c.index, "key"), c.Key)
 		addProbe("state_prefix", c.stateKey)
 	}
-	return runConcurrently(ctx, probes, maxConcurrentReads, func(ctx context.Context, _ int, p probe) error {
+	// One probe's failure must not cancel the others, whose unknown outcome would change the exit status from 2 to 1.
+	return runConcurrently(ctx, probes, maxConcurrentReads, func(_ context.Context, _ int, p probe) error {
 		ctx, cancel := context.WithTimeout(ctx, r.readTimeout)
 		defer cancel()
 		err := p.checkAccess(ctx, p.key)
