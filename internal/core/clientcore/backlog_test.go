@@ -2,6 +2,7 @@ package clientcore_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -41,5 +41,32 @@ func TestSkippedReadOfWatchesKeepsItsPriority(t *testing.T) {
 	f.host.StartRead(f.now, f.session, watchRead.read, true)
 	f.applyEffects()
 	f.requireSuccess(watchRead)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, watchRead.latency, 3*frameDuration) })
+	require.Less(t, watchRead.latency, 3*frameDuration)
+}
+
+func TestBacklogOfAnOutageIsNotRefused(t *testing.T) {
+	const writeCount, outageDuration = 10 * wire.MaxFrameLength, 31 * time.Second
+	f := newFixture(t, localRoundTrip)
+	f.callerTimeout = 40 * time.Second
+	writes := f.startRepeatedly(writeCount, 0, f.startDefaultWrite)
+	f.runFor(2 * localRoundTrip)
+	f.stopMembers(4, 5, 6)
+	f.runFor(outageDuration)
+	f.isDown = [7]bool{}
+	f.requireSuccess(writes...)
+}
+
+func TestLargeWriteIsNotRepeatedForLaggingMembers(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.getReplyDelay = func(member int, request *wire.ClientMessage) time.Duration {
+		switch {
+		case request.GetWrite() == nil:
+			return 0
+		case member < 3:
+			return 4 * time.Second
+		}
+		return 7 * time.Second
+	}
+	f.waitForCompletion(f.startWrite(f.session, testKey, strings.Repeat("v", 100<<10)))
+	require.Len(t, f.listWriteFrames(), 1)
 }

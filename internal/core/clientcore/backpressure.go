@@ -76,6 +76,21 @@ func (l *laneLoad) recordFrame(now time.Time, operationCount int) {
 	*l = next
 }
 
+// answerTime estimates how long a lane's next frame takes. An outage delays all frames in flight, but none that is sent
+// after it. So the estimate is the shorter of two frames that did not overlap.
+type answerTime struct {
+	expectedDuration time.Duration
+	// These describe the later of the two.
+	lastDuration time.Duration
+	lastEndTime  time.Time
+}
+
+func (a *answerTime) recordFrame(sendTime, now time.Time) {
+	if duration := now.Sub(sendTime); !sendTime.Before(a.lastEndTime) {
+		*a = answerTime{expectedDuration: min(duration, a.lastDuration), lastDuration: duration, lastEndTime: now}
+	}
+}
+
 // queueDelays holds the queueing delay that each member has reported for one frame.
 type queueDelays []time.Duration
 
@@ -97,6 +112,7 @@ func (d queueDelays) findCorrectDelay(faultCount int) time.Duration {
 // recordFrame takes a frame that has completed operationCount operations.
 func (h *Host) recordFrame(current *lane, sendTime time.Time, operationCount int, delays queueDelays) {
 	current.frameDuration = h.now.Sub(sendTime)
+	current.answerTime.recordFrame(sendTime, h.now)
 	excessDuration := current.frameDuration - 4*h.roundTrip // A write takes up to four round trips.
 	current.isCongested, current.isBlocked, current.isProbing = excessDuration > congestionDelay, false, false
 	h.budget.recordSuccess()
@@ -133,8 +149,8 @@ func (h *Host) isServing(current *lane) bool {
 
 // cannotMeetDeadline reports a request of a backlog whose answer would come too late, and so only delay others.
 func (h *Host) cannotMeetDeadline(o *Operation) bool {
-	remainingTime := o.CallerDeadline.Sub(h.now)
-	return !o.CallerDeadline.IsZero() && h.isServing(o.lane) && o.hasMissedFrame() && remainingTime < min(o.lane.frameDuration, h.now.Sub(o.startTime)/deferralTimeoutDivisor)
+	requiredTime := min(o.lane.answerTime.expectedDuration, h.now.Sub(o.startTime)/deferralTimeoutDivisor)
+	return !o.CallerDeadline.IsZero() && h.isServing(o.lane) && o.hasMissedFrame() && o.CallerDeadline.Sub(h.now) < requiredTime
 }
 
 // shouldDefer reports a late request of a session that overloads its lane.

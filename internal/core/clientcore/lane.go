@@ -74,6 +74,8 @@ type Operation struct {
 	position *fairqueue.Entry[*Operation]
 	// isRefusable is set for a read that is not exempt, and for a write that is not a command.
 	isRefusable, wasDeferred, isDone bool
+	// isUrgent selects lane.urgent.
+	isUrgent bool
 	// deferredBytes is its part of lane.deferredBytes.
 	deferredBytes int32
 }
@@ -81,7 +83,12 @@ type Operation struct {
 // IsDone reports that the operation has completed or was canceled.
 func (o *Operation) IsDone() bool { return o.isDone }
 
-func (o *Operation) getFlow() *operationFlow { return &o.session.flows[o.lane.kind] }
+func (o *Operation) getFlow() *operationFlow {
+	if o.isUrgent {
+		return &o.session.urgentFlow
+	}
+	return &o.session.flows[o.lane.kind]
+}
 
 type operationFlow = fairqueue.Flow[*Operation]
 
@@ -89,6 +96,8 @@ type operationFlow = fairqueue.Flow[*Operation]
 type lane struct {
 	kind  laneKind
 	queue operationFlow
+	// urgent holds the reads of running watches, which serve the whole host and precede those of queue.
+	urgent operationFlow
 	// outstandingCount covers the operations that wait and those in frames.
 	outstandingCount, queuedCount, frameCount int
 	isCongested                               bool
@@ -107,6 +116,7 @@ type lane struct {
 	sendTime time.Time
 	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.
 	frameDuration time.Duration
+	answerTime    answerTime
 
 	// retries wait for the budget. While isBlocked, so does the whole lane.
 	retries   []*Operation
@@ -173,10 +183,17 @@ func (h *Host) failWaitingOperations(flow *operationFlow, err error) {
 	}
 }
 
+func (l *lane) getNextQueue() *operationFlow {
+	if l.urgent.IsEmpty() {
+		return &l.queue
+	}
+	return &l.urgent
+}
+
 // peekOperation returns the operation to send next, or nil.
 func (h *Host) peekOperation(source *lane) *Operation {
-	for !source.queue.IsEmpty() {
-		switch next, _ := source.queue.Peek(); {
+	for !source.getNextQueue().IsEmpty() {
+		switch next, _ := source.getNextQueue().Peek(); {
 		case next.session.isClosed:
 			h.completeOperation(next, ErrClosed)
 		case next.Owner.IsAbandoned():

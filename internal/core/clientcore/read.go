@@ -77,13 +77,8 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	}
 	h.statistics.ReadCount++
 	read.read, read.isRefusable, read.Message.Session = read, !isExempt, session.number
+	read.isUrgent = isExempt && (query == nil || query.GetChanges() != nil)
 	h.startOperation(&read.Operation, session, h.lanes[kind])
-	// A read for running watches serves the whole host, so it must not wait for the backlog of the session that carries it.
-	if isExempt && (query == nil || query.GetChanges() != nil) {
-		read.leaveQueue()
-		read.returnToQueue()
-		read.getFlow().MoveToFront()
-	}
 }
 
 // CancelRead is Cancel for a read. It returns the most answers that have matched.

@@ -52,6 +52,7 @@ type Session struct {
 	links        []sessionLink // By member; it grows when needed.
 
 	flows          [laneKindCount]operationFlow
+	urgentFlow     operationFlow
 	writeLane      *lane
 	hasLargeValues bool
 	subscriptions  map[uint32]string
@@ -72,6 +73,7 @@ func (h *Host) NewSession(initial membership.Credential) *Session {
 		session.flows[kind].Attach(&h.lanes[kind].queue, sessionShare)
 	}
 	session.flows[companyWrites].Attach(&session.writeLane.queue, sessionShare)
+	session.urgentFlow.Attach(&h.lanes[bulkReads].urgent, sessionShare)
 	return session
 }
 
@@ -118,6 +120,7 @@ func (h *Host) CloseSession(now time.Time, session *Session) {
 	for kind := range session.flows {
 		h.failWaitingOperations(&session.flows[kind], ErrClosed)
 	}
+	h.failWaitingOperations(&session.urgentFlow, ErrClosed)
 	h.completeSentOperations(func(sent *Operation) bool { return sent.session == session })
 }
 
@@ -126,6 +129,7 @@ func (h *Host) Close(now time.Time) {
 	h.now = now
 	clear(h.subscribers)
 	for _, current := range h.lanes {
+		h.failWaitingOperations(&current.urgent, ErrClosed)
 		h.failWaitingOperations(&current.queue, ErrClosed)
 	}
 	h.completeSentOperations(func(*Operation) bool { return true })

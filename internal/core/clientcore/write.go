@@ -21,6 +21,8 @@ const (
 	// A frame above expensiveFrameCost gets maxAttemptInterval at once while a quorum holds it. It most likely
 	// waits in their queues, which a copy would lengthen.
 	expensiveFrameCost = 64 << 10
+	// Once more than f members have executed it, the others may take laggingMemberFactor times as long.
+	laggingMemberFactor = 2
 	// queueTimePerByte adds what a primary needs to send such a frame and a few others on a slow link (O9).
 	queueTimePerByte = 40 * time.Second >> 20
 	// A refused attempt waits resendTimePerByte for each byte of all its copies so far. Refusals are free, and large copies
@@ -102,6 +104,8 @@ type writeAttempt struct {
 	// pending and replied have the request. failed refused it for now, and the others for good.
 	pending, replied, failed, unknownSigner, refusing, notAdmitted quorum.MemberSet
 	delays                                                         queueDelays
+	// executionDelay, unless it is zero, is the time from sendTime to the replies of more than f members.
+	executionDelay time.Duration
 	// blamed holds the indexes of the writes that refusals have named.
 	blamed []int
 }
@@ -244,6 +248,9 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 	isExecuted := a.replied.GetCount() > h.members.GetFaultCount()
 	if deadline := h.now.Add(minAttemptInterval); isExecuted && deadline.Before(frame.attemptTime) {
 		frame.attemptTime = deadline
+	}
+	if isExecuted && a.executionDelay == 0 {
+		a.executionDelay = h.now.Sub(a.sendTime)
 	}
 	if isExecuted { // A member that did not know a signer was lagging.
 		a.failed |= a.unknownSigner &^ (a.pending | a.replied)
@@ -391,17 +398,29 @@ func (h *Host) advanceWriteFrames() {
 	h.writeFrames = slices.DeleteFunc(h.writeFrames, func(frame *writeFrame) bool { return frame.isOver })
 }
 
+// computeQueueTime returns how long an expensive attempt may wait in the members' queues, which a copy would lengthen.
+func (h *Host) computeQueueTime(a *writeAttempt) time.Duration {
+	maxQueueTime := maxAttemptInterval + time.Duration(len(a.request.Encoded))*queueTimePerByte
+	switch {
+	case a.request.ComputeCost() <= expensiveFrameCost || !h.hasQuorum(a.pending|a.replied):
+		return 0
+	case a.executionDelay == 0:
+		return maxQueueTime
+	}
+	return min(laggingMemberFactor*a.executionDelay, maxQueueTime)
+}
+
 // repeatWriteFrame signs a new attempt, because the original signatures may be out of reach (W4).
 func (h *Host) repeatWriteFrame(frame *writeFrame) {
 	last := frame.getLastAttempt()
 	frame.writes = slices.DeleteFunc(slices.Clone(frame.writes), func(write *Write) bool { return write.isDone })
-	queueTime := maxAttemptInterval + time.Duration(len(last.request.Encoded))*queueTimePerByte
+	queueTime := h.computeQueueTime(last)
 	switch inTransit := h.findMembersInTransit(frame.attempts); {
 	case len(frame.writes) == 0:
 		h.dissolveWriteFrame(frame)
 	case inTransit != 0 && !h.hasQuorum(h.getUsableMembers()&^inTransit): // A copy would only queue behind it.
 		last.sendTime, frame.attemptTime = h.now, h.now.Add(minAttemptInterval)
-	case h.hasQuorum(last.pending) && h.now.Sub(last.sendTime) < queueTime && last.request.ComputeCost() > expensiveFrameCost:
+	case h.now.Sub(last.sendTime) < queueTime:
 		frame.attemptTime = last.sendTime.Add(queueTime)
 	case !h.IsQuorumConnected() || !h.takeRetry(true):
 		frame.attemptTime = h.now.Add(retryInterval)
