@@ -150,7 +150,8 @@ func (h *Host) isServing(current *lane) bool {
 // cannotMeetDeadline reports a request of a backlog whose answer would come too late, and so only delay others.
 func (h *Host) cannotMeetDeadline(o *Operation) bool {
 	requiredTime := min(o.lane.answerTime.expectedDuration, h.now.Sub(o.startTime)/deferralTimeoutDivisor)
-	return !o.CallerDeadline.IsZero() && h.isServing(o.lane) && o.hasMissedFrame() && o.CallerDeadline.Sub(h.now) < requiredTime
+	isShortOfTime := !o.CallerDeadline.IsZero() && o.CallerDeadline.Sub(h.now) < requiredTime
+	return isShortOfTime && h.isServing(o.lane) && o.hasMissedFrame()
 }
 
 // shouldDefer reports a late request of a session that overloads its lane.

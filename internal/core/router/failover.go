@@ -225,14 +225,14 @@ func (c *memberChannel) advanceRoute() {
 	if c.awaited.number != 0 {
 		c.current.gateway.awaitReply(r.now)
 	}
-	c.probeCurrentGateway()
 	isLate := c.awaited.number != 0 && r.isDue(c.awaited.sendTime.Add(c.getRoundTrip()+lateMargin+c.getTransferDelay()))
 	// A gateway with a stolen channel key can end the handshake itself and send echoes, but it cannot bind (K6).
 	c.isFailing = isLate || (!r.host.IsBound(r.now, c.member) && r.isStalled())
 	if c.isFailing && !wasFailing && r.isQuorumHealthy {
 		r.scheduleDeadline(r.now) // The next TakeEffects counts this channel.
 	}
-	if needsRepair := c.isFailing || (c.isSlow() && c.awaited.number != 0); needsRepair && !c.isDispensable() {
+	needsProbes := c.isFailing || (c.isSlow() && c.awaited.number != 0) || c.isTransferStalled()
+	if needsProbes && !c.isDispensable() {
 		c.compareGateways(isLate)
 	}
 }

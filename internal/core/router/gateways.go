@@ -54,8 +54,6 @@ type gateway struct {
 	useTime time.Time
 	// transferTime is when a part of a long message last arrived or was sent.
 	transferTime time.Time
-	// congestionTime is when a probe that accompanied such a part was last answered slowly.
-	congestionTime time.Time
 	silenceState
 
 	dialTime, redialTime time.Time

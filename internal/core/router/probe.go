@@ -25,9 +25,11 @@ type probeState struct {
 	probeNumber   uint64
 	probeTime     time.Time
 	probeInterval time.Duration
-	// probeRoundTrip, unless it is zero, is that of the first answered probe that followed the awaited record, at answeredProbeTime.
+	// probeRoundTrip, unless it is zero, is that of the probe sent at answeredProbeTime. Among the answered probes that
+	// followed the awaited record, that one has the earliest failover time.
 	probeRoundTrip    time.Duration
 	answeredProbeTime time.Time
+	recentProbes      probeHistory
 	refusedProbeCount int
 	// sampledDial is the latest connection on which a probe was answered.
 	sampledDial *Dial
@@ -35,7 +37,7 @@ type probeState struct {
 
 func (c *memberChannel) forgetProbes() {
 	for _, p := range c.paths {
-		p.probeRoundTrip, p.refusedProbeCount = 0, 0
+		p.probeRoundTrip, p.recentProbes, p.refusedProbeCount = 0, probeHistory{}, 0
 	}
 }
 
@@ -100,9 +102,14 @@ func (c *memberChannel) getFailoverDelay(p *path) time.Duration {
 	return delay
 }
 
-// hasOvertakenEcho counts from the probe, because a replica that resumes answers a late probe at once.
+// getFailoverTime returns when the answered probe of p has overtaken the awaited echo. It counts from the probe,
+// because a replica that resumes answers a late probe at once.
+func (c *memberChannel) getFailoverTime(p *path) time.Time {
+	return getLaterTime(p.answeredProbeTime.Add(c.getFailoverDelay(p)), c.getWaitStartTime().Add(c.getSaturationDelay(p)))
+}
+
 func (c *memberChannel) hasOvertakenEcho(p *path) bool {
-	return p.hasAnswerSince(c.awaited.sendTime) && c.router.isDue(p.answeredProbeTime.Add(c.getFailoverDelay(p)))
+	return p.hasAnswerSince(c.awaited.sendTime) && c.router.isDue(c.getFailoverTime(p))
 }
 
 func (p *path) hasAnswerSince(sendTime time.Time) bool {
@@ -128,9 +135,6 @@ func (c *memberChannel) failOver(p *path) {
 
 func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	r := c.router
-	if isSlowReply := echo != p.probeNumber || r.now.Sub(p.probeTime) > c.roundTrip+slowMargin; isSlowReply && p == c.current && c.isSendingLongMessage() {
-		p.gateway.congestionTime = r.now
-	}
 	if echo != p.probeNumber || p.address == 0 {
 		return
 	}
@@ -139,10 +143,17 @@ func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	}
 	roundTrip := max(1, r.now.Sub(p.probeTime))
 	p.probeNumber, p.refusedProbeCount, p.sampledDial, c.roundTrip = 0, 0, p.gateway.dial, min(c.roundTrip, roundTrip)
-	if !p.hasAnswerSince(c.awaited.sendTime) {
-		p.probeRoundTrip, p.answeredProbeTime = roundTrip, p.probeTime
+	p.recentProbes.addRoundTrip(roundTrip)
+	previous := *p
+	p.probeRoundTrip, p.answeredProbeTime = roundTrip, p.probeTime
+	if previous.hasAnswerSince(c.awaited.sendTime) && c.getFailoverTime(&previous).Before(c.getFailoverTime(p)) {
+		p.probeState = previous.probeState
 	}
-	if !c.isFailing && c.shouldReturnTo(p) && roundTrip < c.roundTrip+slowMargin {
+	isFast := roundTrip < c.roundTrip+slowMargin
+	if isFast && c.getSaturationDelay(p) > 0 { // The next probes may show that the queue is gone.
+		p.probeInterval = minProbeInterval
+	}
+	if isFast && !c.isFailing && c.shouldReturnTo(p) {
 		c.attachRoute(p)
 	}
 }

@@ -70,6 +70,8 @@ type Router struct {
 	fleetState
 	// quorumRoundTrip is the result of updateQuorumRoundTrip.
 	quorumRoundTrip time.Duration
+	// progressTime is the latest of any channel.
+	progressTime time.Time
 	// firstOpenTime is when a member's first channel last opened, and sampleTime when sampleHomeGateways is due.
 	firstOpenTime, sampleTime time.Time
 }
@@ -94,6 +96,7 @@ func (r *Router) TakeEffects(now time.Time, effects *Effects) {
 			r.host.HandleDisconnected(now, current.member, current.err)
 		}
 	}
+	r.reportTransfers()
 	r.host.TakeEffects(now, &effects.Effects)
 	if len(effects.Dials) > 0 {
 		r.orderGateways()

@@ -49,7 +49,9 @@ func (r *Router) closeSilentGateways() {
 			g.getSink().QueuePacket(channel.Packet{Kind: channel.ClosePacket, Address: channel.PingAddress})
 			g.closeTime = r.now.Add(pingTimeout + r.drawFleetDelay(searchDelayPerHost))
 		}
-		if r.isDue(g.closeTime) {
+		// Long messages on other connections may be taking all of the host's link.
+		transferDelay := min(max(0, r.progressTime.Add(pingDelay+pingTimeout).Sub(g.closeTime)), maxTransferDelay)
+		if r.isDue(g.closeTime.Add(transferDelay)) {
 			r.HandleGatewayEnded(r.now, g.dial, errSilent)
 			r.scheduleDeadline(r.now) // The next TakeEffects moves its channels.
 		}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -18,6 +19,10 @@ const (
 	sharedTransferDelay = time.Second
 	maxTransferDelay    = 16 * time.Second
 	progressTimeout     = 3 * time.Second
+
+	// A probe overtakes the fragments of all routes, so those may wait fragmentQueueFactor times as long.
+	fragmentQueueFactor = 256
+	maxSaturationDelay  = time.Minute
 )
 
 // transferState describes a channel's long messages.
@@ -73,34 +78,66 @@ func (c *memberChannel) adjustWindow(delay time.Duration) {
 	}
 }
 
-// recordProgress reports that a part of a long message has crossed g.
+// recordProgress reports that an authenticated part of a long message has crossed g.
 func (c *memberChannel) recordProgress(g *gateway) {
 	r := c.router
-	c.progressTime, g.transferTime = r.now, r.now
+	c.progressTime, g.transferTime, r.progressTime = r.now, r.now, r.now
 	r.host.HandleProgress(r.now, c.member)
-	for _, other := range r.channels {
-		if other.isRoutedThrough(g) {
-			r.host.RestartPingTimeout(r.now, other.member)
+}
+
+// findSharedProgressTime returns the latest progress of c, and of the long messages that take turns with its own
+// on its gateway's connection.
+func (c *memberChannel) findSharedProgressTime() time.Time {
+	progressTime := c.progressTime
+	for _, other := range c.router.channels {
+		if c.isTransferring() && other.isTransferring() && other.isRoutedThrough(c.current.gateway) {
+			progressTime = getLaterTime(progressTime, other.progressTime)
+		}
+	}
+	return progressTime
+}
+
+func (c *memberChannel) hasBacklog(now time.Time) bool {
+	return c.state == open && (c.isEchoLate(now) || c.stream.GetUnsentBytes() > 0)
+}
+
+func (c *memberChannel) isEchoLate(now time.Time) bool {
+	return c.awaited.number != 0 && now.Sub(c.awaited.sendTime) > c.roundTrip+lateMargin
+}
+
+func (c *memberChannel) isSendingLongMessage() bool {
+	return c.stream.GetSentBytes() > channel.MaxFragmentBytes || c.stream.IsPartlyAcknowledged()
+}
+
+// isTransferring reports a long message that has not arrived whole, in either direction.
+func (c *memberChannel) isTransferring() bool {
+	return c.state == open && (c.isSendingLongMessage() || c.stream.HasPartialMessage())
+}
+
+// reportTransfers holds the Host's timeouts while a long message occupies the link that all channels share. A further
+// request or a new channel would only add a copy. The channels' own timeouts still find a gateway that drops records.
+func (r *Router) reportTransfers() {
+	isLinkBusy := r.hasRunningTransfer()
+	// No part of a message may have arrived yet.
+	isQueued := slices.ContainsFunc(r.channels, func(c *memberChannel) bool {
+		return c.isTransferring() && r.now.Sub(c.awaited.sendTime) < maxTransferDelay
+	})
+	for _, c := range r.channels {
+		switch {
+		case c.state != open:
+		case isLinkBusy && (c.isTransferring() || c.isEchoLate(r.now)):
+			r.host.HandleProgress(r.now, c.member)
+		case isLinkBusy || isQueued:
+			r.host.RestartPingTimeout(r.now, c.member)
 		}
 	}
 }
 
-func (c *memberChannel) hasBacklog(now time.Time) bool {
-	isEchoLate := c.awaited.number != 0 && now.Sub(c.awaited.sendTime) > c.roundTrip+lateMargin
-	return c.state == open && (isEchoLate || c.stream.GetUnsentBytes() > 0)
-}
-
-func (c *memberChannel) isSendingLongMessage() bool {
-	return c.stream.GetSentBytes() > channel.MaxFragmentBytes
-}
-
-// probeCurrentGateway tells queued fragments from lost ones. Probes overtake fragments, but a saturated link delays
-// them too. A slow reply therefore counts as progress: a failover would only add copies to that link.
-func (c *memberChannel) probeCurrentGateway() {
-	r := c.router
-	if c.awaited.number != 0 && c.isSendingLongMessage() && r.isDue(c.awaited.sendTime.Add(c.roundTrip+2*targetQueueDelay)) {
-		c.sendProbeIfDue(c.current)
-	}
+// hasRunningTransfer reports an incomplete long message of which a part has arrived recently.
+func (r *Router) hasRunningTransfer() bool {
+	return slices.ContainsFunc(r.channels, func(c *memberChannel) bool {
+		return c.isTransferring() && r.now.Sub(c.progressTime) < maxTransferDelay
+	})
 }
 
 func (c *memberChannel) isBehindTransfer() bool {
@@ -109,14 +146,56 @@ func (c *memberChannel) isBehindTransfer() bool {
 	return hasOwnTransfer || !c.current.gateway.transferTime.Before(c.awaited.sendTime.Add(-targetQueueDelay))
 }
 
+// getWaitStartTime returns when the awaited record was sent, or when a fragment that precedes it last arrived.
+func (c *memberChannel) getWaitStartTime() time.Time {
+	if c.isSendingLongMessage() {
+		return getLaterTime(c.awaited.sendTime, c.progressTime)
+	}
+	return c.awaited.sendTime
+}
+
 // getTransferDelay returns the time by which long messages may delay the awaited echo.
 func (c *memberChannel) getTransferDelay() time.Duration {
 	if !c.isBehindTransfer() {
 		return 0
 	}
-	progressTime := c.progressTime
+	progressTime, startTime := c.findSharedProgressTime(), c.getWaitStartTime()
 	if c.isSendingLongMessage() {
-		progressTime = getLaterTime(getLaterTime(progressTime, c.awaited.sendTime), c.current.gateway.congestionTime)
+		progressTime = getLaterTime(progressTime, startTime)
 	}
-	return min(max(sharedTransferDelay, progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxTransferDelay+c.extraTransferDelay)
+	maxDelay := startTime.Sub(c.awaited.sendTime) + maxTransferDelay + c.extraTransferDelay
+	return min(max(sharedTransferDelay, progressTime.Add(progressTimeout).Sub(c.awaited.sendTime)), maxDelay)
+}
+
+// isTransferStalled reports a long message that may soon be late, so that its channel must collect a probeHistory.
+func (c *memberChannel) isTransferStalled() bool {
+	return c.awaited.number != 0 && c.isTransferring() &&
+		c.router.isDue(getLaterTime(c.awaited.sendTime, c.findSharedProgressTime()).Add(progressTimeout/2))
+}
+
+// getSaturationDelay returns the time from getWaitStartTime for which a long message keeps the channel from moving to
+// p. A queue that delays the probes of p is on a link that both paths may share, and a failover would only add a copy
+// to it. The probes of the current gateway do not count, because it can delay them.
+func (c *memberChannel) getSaturationDelay(p *path) time.Duration {
+	var minDelay time.Duration
+	queueDelay := slices.Max(p.recentProbes[:]) - c.roundTrip
+	switch {
+	case c.isTransferring():
+		queueDelay -= slowMargin
+		if slices.Contains(p.recentProbes[:], 0) {
+			minDelay = maxTransferDelay
+		}
+	case c.router.hasRunningTransfer():
+		queueDelay -= targetQueueDelay // A Byzantine member's transfer must not exclude distant gateways.
+	default:
+		return 0
+	}
+	return min(max(fragmentQueueFactor*queueDelay, minDelay), maxSaturationDelay)
+}
+
+// probeHistory holds the round trips of a path's latest probes, because one may find the queue empty by chance.
+type probeHistory [3]time.Duration
+
+func (h *probeHistory) addRoundTrip(roundTrip time.Duration) {
+	*h = probeHistory{roundTrip, h[0], h[1]}
 }

@@ -65,6 +65,9 @@ type PacketConn struct {
 	conn frameConn
 	// getRoundTrip is nil for a host's connection, which is not paced.
 	getRoundTrip func() time.Duration
+	// hasShortBatches ends a bulk batch after one fragment. A fragment counts as progress only once its whole batch has
+	// arrived, and a host's link may be very slow.
+	hasShortBatches bool
 
 	mutex sync.Mutex
 	// batch is nil while no packet waits. bulk holds the fragments of long messages, which other packets overtake.
@@ -94,7 +97,9 @@ func (s *routeSample) addPacket(address uint64) {
 }
 
 // NewHostConn returns either end of the connection between a host and a gateway.
-func NewHostConn(conn *transport.Conn) *PacketConn { return &PacketConn{conn: conn} }
+func NewHostConn(conn *transport.Conn) *PacketConn {
+	return &PacketConn{conn: conn, hasShortBatches: true}
+}
 
 // QueuePacket adds packet to the next batch.
 func (c *PacketConn) QueuePacket(packet channel.Packet) {
@@ -144,11 +149,15 @@ func (c *PacketConn) startSendingBulk() {
 
 // sendBulk keeps the connection's own queue short, until no fragment waits.
 func (c *PacketConn) sendBulk() {
+	fullBytes, maxQueuedBytes := fullBatchBytes, maxBatchBytes
+	if c.hasShortBatches {
+		fullBytes, maxQueuedBytes = channel.MaxFragmentBytes, channel.MaxFragmentBytes
+	}
 	for {
-		c.conn.WaitForBulkSpace(maxBatchBytes)
+		c.conn.WaitForBulkSpace(maxQueuedBytes)
 		c.mutex.Lock()
 		c.endBatch() // An attachment must not follow the fragments of its route.
-		batch := c.bulk.takeBatch()
+		batch := c.bulk.takeBatch(fullBytes)
 		c.isSendingBulk = batch != nil
 		c.mutex.Unlock()
 		if batch == nil {

@@ -76,7 +76,7 @@ func TestFragmentsKeepTheirContentInReusedBuffers(t *testing.T) {
 		packet := channel.Packet{Kind: channel.RecordPacket, Address: math.MaxUint64, Body: body}
 		queue.pushPacket(packet)
 		if expected = packet.Append(expected); index%3 == 2 {
-			batches = append(batches, queue.takeBatch())
+			batches = append(batches, queue.takeBatch(fullBatchBytes))
 		}
 	}
 	require.True(t, bytes.Equal(expected, bytes.Join(batches, nil)))
@@ -90,4 +90,16 @@ func TestFullBatchOfFragmentsIsSentBeforeFlush(t *testing.T) {
 		conn.QueuePacket(channel.Packet{Kind: channel.RecordPacket, Body: make([]byte, channel.MaxRoutedBodyBytes)})
 	}
 	require.Eventually(t, func() bool { return len(slow.bulk) == 1 }, time.Minute, time.Millisecond)
+}
+
+func TestHostsBatchHoldsOneFragment(t *testing.T) {
+	slow := &slowConn{hasSpace: make(chan struct{}), bulk: make(chan []byte, 3)}
+	close(slow.hasSpace)
+	conn := NewHostConn(nil)
+	conn.conn = slow
+	for range 3 {
+		conn.QueuePacket(channel.Packet{Kind: channel.RecordPacket, Body: make([]byte, channel.MaxRoutedBodyBytes)})
+	}
+	conn.Flush()
+	require.Less(t, len(<-slow.bulk), 2*channel.MaxFragmentBytes)
 }

@@ -62,14 +62,14 @@ func (q *bulkQueue) dropRoute(address uint64) {
 	}
 }
 
-// takeBatch returns nil if the queue is empty.
-func (q *bulkQueue) takeBatch() []byte {
+// takeBatch ends the batch once it has fullBytes. It returns nil if the queue is empty.
+func (q *bulkQueue) takeBatch(fullBytes int) []byte {
 	if q.isEmpty() {
 		*q = bulkQueue{}
 		return nil
 	}
-	batch := make([]byte, 0, min(q.byteCount, fullBatchBytes+1<<10))
-	for !q.isEmpty() && len(batch) < fullBatchBytes {
+	batch := make([]byte, 0, min(q.byteCount, fullBytes+1<<10))
+	for !q.isEmpty() && len(batch) < fullBytes {
 		route := q.turns[0]
 		if q.turns = q.turns[1:]; len(route.packets) == 0 {
 			continue

@@ -46,6 +46,8 @@ type Stream struct {
 	acknowledgedCount      uint64
 	sentCount              int
 	sentBytes, queuedBytes int
+	// isPartlyAcknowledged reports that the last acknowledged fragment did not end its message.
+	isPartlyAcknowledged bool
 
 	// latest is the received record with the highest number, and complete the latest before which no fragment is missing.
 	latest, complete recordPosition
@@ -112,6 +114,9 @@ func (s *Stream) GetBufferedBytes() int { return s.queuedBytes + s.receivedBytes
 
 // HasPartialMessage reports that a long message has arrived in part.
 func (s *Stream) HasPartialMessage() bool { return s.partBytes > 0 }
+
+// IsPartlyAcknowledged reports that the other end has consumed a long message in part.
+func (s *Stream) IsPartlyAcknowledged() bool { return s.isPartlyAcknowledged }
 
 // GetLastSentNumber returns the number of this end's latest record.
 func (s *Stream) GetLastSentNumber() uint64 { return s.lastSentNumber }
@@ -266,6 +271,7 @@ func (s *Stream) applyAcknowledgement(consumedCount uint64) error {
 			s.sentCount, s.sentBytes = s.sentCount-1, s.sentBytes-acknowledged.getCost()
 		}
 	}
+	s.isPartlyAcknowledged = s.unacknowledged[count-1].flags&FlagMore != 0
 	s.unacknowledged, s.acknowledgedCount = dropFragments(s.unacknowledged, int(count)), consumedCount
 	return nil
 }

@@ -85,6 +85,7 @@ func resizeAndClear[T any](elements []T, length int) []T {
 
 // AddAnswer counts and retains an answer of answer.Member. For the reads that are still open, it replaces
 // that member's earlier statements: each is as of a state that is recent enough (R5), and a member counts once.
+// A member that has since discarded that state withdraws no statement.
 func (t *ReadTally) AddAnswer(answer *wire.FrameAnswer) error {
 	tallied, err := t.parseAnswer(answer)
 	if err != nil {
@@ -96,6 +97,10 @@ func (t *ReadTally) AddAnswer(answer *wire.FrameAnswer) error {
 	for position := range answer.GetStatementCount() {
 		index := wire.GetSelectedIndex(answer.Selection, position)
 		own, isOpen := &t.getCells(index)[member], t.reads[index].state == ReadOpen
+		isDiscarded := answer.GetStatement(position).GetRefusal() == wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE
+		if isDiscarded && own.answerNumber != 0 {
+			continue
+		}
 		if isOpen || own.answerNumber == 0 {
 			*own = cell{answerNumber: uint16(len(t.answers)), position: uint16(position)}
 		}

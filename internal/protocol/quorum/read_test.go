@@ -64,6 +64,21 @@ func requireValue(t require.TestingT, tally *quorum.ReadTally, index int, expect
 
 func listMembers(count int) []int { return slices.Collect(quorum.MemberSet(1<<count - 1).All()) }
 
+// On a slow link, the host asks further members for the result after their history has moved on.
+func TestR5StatementOutlastsRefusalOfItsRepetition(t *testing.T) {
+	epoch := newFixture(t, 7).oldEpoch
+	tally := startTally(t, epoch)
+	for member := 1; member < epoch.GetQuorumSize(); member++ {
+		answer := buildAnswer(quorum.ReadRequest{Member: member}, epoch, 9, 9)
+		refusal := answer.CloneVT()
+		*refusal.GetStatement(0) = wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE)
+		require.NoError(t, tally.AddAnswer(answer))
+		require.NoError(t, tally.AddAnswer(refusal))
+	}
+	require.NoError(t, tally.AddAnswer(buildFullAnswer(0, epoch, 9, 9)))
+	requireValue(t, tally, 0, 9)
+}
+
 func TestR3NeedsQuorumOfDistinctMembersAtEverySize(t *testing.T) {
 	for memberCount := 4; memberCount <= 13; memberCount++ {
 		epoch := newFixture(t, memberCount).oldEpoch

@@ -13,7 +13,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -113,16 +112,41 @@ func TestGatewayThatDropsOneFragmentOfALongMessageIsLeft(t *testing.T) {
 	require.Equal(t, 7, victims.GetCount())
 }
 
+// imitateSaturatedLink drops the fragments of long messages, and delays all other packets.
+func imitateSaturatedLink(c *hostConnection, packet channel.Packet, to direction) bool {
+	delay := buildDelay(50*time.Millisecond, 50*time.Millisecond)
+	return len(packet.Body) <= channel.MaxFragmentBytes && delay(c, packet, to)
+}
+
 func TestGatewayThatImitatesASaturatedLinkIsLeft(t *testing.T) {
 	s := startGatewayCluster(t, buildGatewayOptions())
-	delay := buildDelay(50*time.Millisecond, 50*time.Millisecond)
-	s.gateways[0].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
-		return len(packet.Body) <= channel.MaxFragmentBytes && delay(c, packet, to)
-	}
+	s.gateways[0].tamper = imitateSaturatedLink
 	s.options.ValuePaddingBytes = 150 << 10
-	write, startTime := s.Put(0), s.now
-	require.NoError(t, s.RunUntil(18*time.Second, func() bool { return write.IsDone }))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, s.now-startTime, 4*time.Second) })
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(4*time.Second, func() bool { return write.IsDone }))
+}
+
+// A replica ignores the fragments that overtake their attachment, so a gateway that only reorders packets loses some.
+func TestLongMessageLeavesAReorderingStandby(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.gateways[1].tamper = buildDelay(0, 600*time.Millisecond)
+	s.options.ValuePaddingBytes = 150 << 10
+	write := s.Put(0)
+	s.killGateway(s.gateways[0])
+	require.NoError(t, s.RunUntil(6*time.Second, func() bool { return write.IsDone }))
+}
+
+// The only working gateway has a penalty, and answers the first probes slowly.
+func TestOneSlowProbeDoesNotDelayAFailover(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.clients[0].hasOnlySeparateGateways = true
+	s.gateways[0].tamper = dropPackets
+	measureRequests(t, s, time.Second)
+	s.gateways[0].tamper, s.gateways[1].tamper = buildDelay(200*time.Millisecond, 200*time.Millisecond), dropPackets
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(time.Second))
+	s.gateways[0].tamper = nil
+	require.NoError(t, s.RunUntil(2*time.Second, func() bool { return read.Result != nil }))
 }
 
 // A hint is a message that the host does not await.

@@ -1,27 +1,48 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
+
+// runOnVerySlowHostLinks passes a cluster whose key 0 has a value of valueBytes, for several rates of its host's link.
+func runOnVerySlowHostLinks(t *testing.T, valueBytes int, test func(t *testing.T, s *Simulation, sender *client)) {
+	for _, kibibytesPerSecond := range []int{8, 16, 32, 64} {
+		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
+			t.Parallel()
+			s := startGatewayCluster(t, buildGatewayOptions())
+			sender := s.clients[0]
+			s.options.ValuePaddingBytes = valueBytes
+			requireSavedPut(t, s, 0)
+			require.NoError(t, s.RunFor(time.Second))
+			sender.uplink.bytesPerSecond, sender.downlink.bytesPerSecond = kibibytesPerSecond<<10, kibibytesPerSecond<<10
+			defer func() {
+				t.Logf("time=%v sent_bytes=%d received_bytes=%d handshake_count=%d %+v", s.now, sender.uplink.sentBytes,
+					sender.downlink.sentBytes, getHandshakeCount(sender), sender.router.GetStatistics())
+			}()
+			test(t, s, sender)
+			require.EqualValues(t, 7, getHandshakeCount(sender))
+		})
+	}
+}
 
 func TestLargeResultCrossesVerySlowHostLinkInFewCopies(t *testing.T) {
 	const valueBytes = 200 << 10
-	s := startGatewayCluster(t, buildGatewayOptions())
-	sender := s.clients[0]
-	s.options.ValuePaddingBytes = valueBytes
-	requireSavedPut(t, s, 0)
-	sender.uplink.bytesPerSecond, sender.downlink.bytesPerSecond = 16<<10, 16<<10
-	read := s.Get(0)
-	err := s.RunUntil(100*time.Second, func() bool {
-		return read.Result != nil || sender.downlink.sentBytes > 5*valueBytes
-	})
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
-		require.NoError(t, err)
+	runOnVerySlowHostLinks(t, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
+		read := s.Get(0)
+		require.NoError(t, s.RunUntil(100*time.Second, func() bool { return read.Result != nil }))
 		require.Less(t, sender.downlink.sentBytes, 4*valueBytes, "at most f+1 copies")
+	})
+}
+
+func TestLargeWriteCrossesVerySlowHostLinkOncePerMember(t *testing.T) {
+	const valueBytes = 100 << 10
+	runOnVerySlowHostLinks(t, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
+		write := s.Put(0)
+		require.NoError(t, s.RunUntil(100*time.Second, func() bool { return write.IsDone }))
+		require.Less(t, sender.uplink.sentBytes, 8*valueBytes, "seven copies")
 	})
 }
