@@ -108,8 +108,9 @@ type ReplicaState struct {
 	DistrustedKeys [][]byte      `protobuf:"bytes,3,rep,name=distrusted_keys,json=distrustedKeys,proto3" json:"distrusted_keys,omitempty"`
 	Checkpoints    []*Checkpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // The digests that the replica states (C2).
 	// The first record of a recovery whose only cause is an issuer that has not answered, or 0 (C3).
-	FirstUnconfirmedIndex uint64  `protobuf:"varint,5,opt,name=first_unconfirmed_index,json=firstUnconfirmedIndex,proto3" json:"first_unconfirmed_index,omitempty"`
-	HighestPeerVotes      []*Vote `protobuf:"bytes,6,rep,name=highest_peer_votes,json=highestPeerVotes,proto3" json:"highest_peer_votes,omitempty"` // The latest vote of each other member, for its own rollback check (C3).
+	FirstUnconfirmedIndex uint64             `protobuf:"varint,5,opt,name=first_unconfirmed_index,json=firstUnconfirmedIndex,proto3" json:"first_unconfirmed_index,omitempty"`
+	HighestPeerVotes      []*Vote            `protobuf:"bytes,6,rep,name=highest_peer_votes,json=highestPeerVotes,proto3" json:"highest_peer_votes,omitempty"`  // The latest vote of each other member, for its own rollback check (C3).
+	MemberAuthorities     []*MemberAuthority `protobuf:"bytes,7,rep,name=member_authorities,json=memberAuthorities,proto3" json:"member_authorities,omitempty"` // In member list order. A rebuild has no state to consult (C7).
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -186,6 +187,74 @@ func (x *ReplicaState) GetHighestPeerVotes() []*Vote {
 	return nil
 }
 
+func (x *ReplicaState) GetMemberAuthorities() []*MemberAuthority {
+	if x != nil {
+		return x.MemberAuthorities
+	}
+	return nil
+}
+
+// MemberAuthority is the CA of a member's latest active key. It is empty if the replica has seen none.
+type MemberAuthority struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	NotBeforeS    int64                  `protobuf:"varint,2,opt,name=not_before_s,json=notBeforeS,proto3" json:"not_before_s,omitempty"`
+	IsRevoked     bool                   `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberAuthority) Reset() {
+	*x = MemberAuthority{}
+	mi := &file_heptad_v1_wal_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberAuthority) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberAuthority) ProtoMessage() {}
+
+func (x *MemberAuthority) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_wal_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberAuthority.ProtoReflect.Descriptor instead.
+func (*MemberAuthority) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_wal_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MemberAuthority) GetFingerprint() []byte {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *MemberAuthority) GetNotBeforeS() int64 {
+	if x != nil {
+		return x.NotBeforeS
+	}
+	return 0
+}
+
+func (x *MemberAuthority) GetIsRevoked() bool {
+	if x != nil {
+		return x.IsRevoked
+	}
+	return false
+}
+
 // Record is one WAL entry. The WAL segment header carries the format version.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -205,7 +274,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_heptad_v1_wal_proto_msgTypes[2]
+	mi := &file_heptad_v1_wal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +286,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_wal_proto_msgTypes[2]
+	mi := &file_heptad_v1_wal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +299,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_wal_proto_rawDescGZIP(), []int{2}
+	return file_heptad_v1_wal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Record) GetIndex() uint64 {
@@ -343,14 +412,21 @@ const file_heptad_v1_wal_proto_rawDesc = "" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x121\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x19.heptad.v1.BlockReferenceR\x06anchor\x12.\n" +
 	"\x13has_prepared_anchor\x18\x04 \x01(\bR\x11hasPreparedAnchor\x12)\n" +
-	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xb3\x02\n" +
+	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xfe\x02\n" +
 	"\fReplicaState\x12#\n" +
 	"\ris_recovering\x18\x01 \x01(\bR\fisRecovering\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12'\n" +
 	"\x0fdistrusted_keys\x18\x03 \x03(\fR\x0edistrustedKeys\x127\n" +
 	"\vcheckpoints\x18\x04 \x03(\v2\x15.heptad.v1.CheckpointR\vcheckpoints\x126\n" +
 	"\x17first_unconfirmed_index\x18\x05 \x01(\x04R\x15firstUnconfirmedIndex\x12=\n" +
-	"\x12highest_peer_votes\x18\x06 \x03(\v2\x0f.heptad.v1.VoteR\x10highestPeerVotes\"\xc2\x02\n" +
+	"\x12highest_peer_votes\x18\x06 \x03(\v2\x0f.heptad.v1.VoteR\x10highestPeerVotes\x12I\n" +
+	"\x12member_authorities\x18\a \x03(\v2\x1a.heptad.v1.MemberAuthorityR\x11memberAuthorities\"t\n" +
+	"\x0fMemberAuthority\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12 \n" +
+	"\fnot_before_s\x18\x02 \x01(\x03R\n" +
+	"notBeforeS\x12\x1d\n" +
+	"\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"\xc2\x02\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0estarts_segment\x18\x02 \x01(\bR\rstartsSegment\x12\x16\n" +
@@ -373,29 +449,31 @@ func file_heptad_v1_wal_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_wal_proto_rawDescData
 }
 
-var file_heptad_v1_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_heptad_v1_wal_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_heptad_v1_wal_proto_goTypes = []any{
-	(*VotingState)(nil),    // 0: heptad.v1.VotingState
-	(*ReplicaState)(nil),   // 1: heptad.v1.ReplicaState
-	(*Record)(nil),         // 2: heptad.v1.Record
-	(*BlockReference)(nil), // 3: heptad.v1.BlockReference
-	(*Checkpoint)(nil),     // 4: heptad.v1.Checkpoint
-	(*Vote)(nil),           // 5: heptad.v1.Vote
-	(*Certificate)(nil),    // 6: heptad.v1.Certificate
+	(*VotingState)(nil),     // 0: heptad.v1.VotingState
+	(*ReplicaState)(nil),    // 1: heptad.v1.ReplicaState
+	(*MemberAuthority)(nil), // 2: heptad.v1.MemberAuthority
+	(*Record)(nil),          // 3: heptad.v1.Record
+	(*BlockReference)(nil),  // 4: heptad.v1.BlockReference
+	(*Checkpoint)(nil),      // 5: heptad.v1.Checkpoint
+	(*Vote)(nil),            // 6: heptad.v1.Vote
+	(*Certificate)(nil),     // 7: heptad.v1.Certificate
 }
 var file_heptad_v1_wal_proto_depIdxs = []int32{
-	3, // 0: heptad.v1.VotingState.anchor:type_name -> heptad.v1.BlockReference
-	4, // 1: heptad.v1.ReplicaState.checkpoints:type_name -> heptad.v1.Checkpoint
-	5, // 2: heptad.v1.ReplicaState.highest_peer_votes:type_name -> heptad.v1.Vote
-	0, // 3: heptad.v1.Record.voting_state:type_name -> heptad.v1.VotingState
-	6, // 4: heptad.v1.Record.lock:type_name -> heptad.v1.Certificate
-	6, // 5: heptad.v1.Record.commit:type_name -> heptad.v1.Certificate
-	1, // 6: heptad.v1.Record.replica_state:type_name -> heptad.v1.ReplicaState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 0: heptad.v1.VotingState.anchor:type_name -> heptad.v1.BlockReference
+	5, // 1: heptad.v1.ReplicaState.checkpoints:type_name -> heptad.v1.Checkpoint
+	6, // 2: heptad.v1.ReplicaState.highest_peer_votes:type_name -> heptad.v1.Vote
+	2, // 3: heptad.v1.ReplicaState.member_authorities:type_name -> heptad.v1.MemberAuthority
+	0, // 4: heptad.v1.Record.voting_state:type_name -> heptad.v1.VotingState
+	7, // 5: heptad.v1.Record.lock:type_name -> heptad.v1.Certificate
+	7, // 6: heptad.v1.Record.commit:type_name -> heptad.v1.Certificate
+	1, // 7: heptad.v1.Record.replica_state:type_name -> heptad.v1.ReplicaState
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_wal_proto_init() }
@@ -404,7 +482,7 @@ func file_heptad_v1_wal_proto_init() {
 		return
 	}
 	file_heptad_v1_peer_proto_init()
-	file_heptad_v1_wal_proto_msgTypes[2].OneofWrappers = []any{
+	file_heptad_v1_wal_proto_msgTypes[3].OneofWrappers = []any{
 		(*Record_Block)(nil),
 		(*Record_VotingState)(nil),
 		(*Record_Lock)(nil),
@@ -417,7 +495,7 @@ func file_heptad_v1_wal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_wal_proto_rawDesc), len(file_heptad_v1_wal_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,6 +93,7 @@ func (n *Node) restore(config Config) error {
 	n.recovery.isRecovering = replay.replicaState.GetIsRecovering()
 	n.recovery.keyGeneration = replay.replicaState.GetKeyGeneration()
 	n.recovery.distrustedKeys = replay.replicaState.GetDistrustedKeys()
+	n.recovery.memberAuthorities = replay.replicaState.GetMemberAuthorities()
 	n.recovery.firstUnconfirmedIndex = replay.replicaState.GetFirstUnconfirmedIndex()
 	firstNewIndex := cmp.Or(n.recovery.firstUnconfirmedIndex, replay.lastIndex+1)
 	// The recovery is the first new record, because any other would bring an old disk closer to the

@@ -131,6 +131,9 @@ func (n *Node) unbindPeer(member int, cause error, isDisconnected bool) {
 // checkBinding ends a binding whose signing key is retired or whose certificates are revoked (K3).
 func (n *Node) checkBinding(member int) {
 	err := n.machine.CheckBinding(n.peers[member].binding)
+	if err == nil && n.rebuild != nil {
+		err = n.rebuild.checkAuthorities(n.peers[member].binding)
+	}
 	switch {
 	case errors.Is(err, state.ErrKeyRetired), errors.Is(err, state.ErrRevoked):
 		n.unbindPeer(member, err, false)

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -31,6 +34,27 @@ type rebuildState struct {
 	minSequence uint64
 	// progressTime is when the node was opened, or last had a transfer.
 	progressTime time.Time
+	// memberAuthorities is from the WAL, and stands in for the state's revocations.
+	memberAuthorities []*wire.MemberAuthority
+}
+
+// checkAuthorities returns state.ErrRevoked for a binding under a CA that the WAL shows as revoked, or that precedes
+// the member's latest one and so may be revoked. Its thief would count toward the statements of a checkpoint (C2).
+func (r *rebuildState) checkAuthorities(binding *membership.Binding) error {
+	if binding.Member >= len(r.memberAuthorities) {
+		return nil
+	}
+	latest := r.memberAuthorities[binding.Member]
+	for _, authority := range []*wire.RootSigned{binding.Channel.RootSigned, binding.Signing.RootSigned} {
+		isTrusted := authority.GetNotBeforeS() >= latest.NotBeforeS
+		if bytes.Equal(authority.GetFingerprint(), latest.Fingerprint) {
+			isTrusted = !latest.IsRevoked
+		}
+		if !isTrusted {
+			return fmt.Errorf("%w: member=%d: the WAL shows its CA as revoked or replaced", state.ErrRevoked, binding.Member)
+		}
+	}
+	return nil
 }
 
 // findMinStateSequence returns the lowest checkpoint that the WAL continues without a gap.
@@ -108,7 +132,7 @@ func openForRebuild(config Config, now time.Time, cause error) (*Node, error) {
 	n.rebuild = &rebuildState{progressTime: now, minSequence: max(1, findMinStateSequence(config))}
 	for _, record := range config.Records {
 		if saved := record.GetReplicaState(); saved != nil {
-			n.checkpoints.digests = saved.Checkpoints
+			n.checkpoints.digests, n.rebuild.memberAuthorities = saved.Checkpoints, saved.MemberAuthorities
 		}
 		addPeerVotes(&n.core.PeerVotes, record)
 	}

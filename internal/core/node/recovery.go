@@ -20,6 +20,9 @@ type recoveryState struct {
 	// firstUnconfirmedIndex, if not 0, is the first record of a recovery that the issuers' answers can end.
 	firstUnconfirmedIndex uint64
 
+	// memberAuthorities is durable too, as of the start of the latest epoch.
+	memberAuthorities []*wire.MemberAuthority
+
 	// durableGeneration is keyGeneration once its record is durable and outside a recovery.
 	durableGeneration uint64
 	canReportPosition bool
@@ -41,6 +44,7 @@ func (n *Node) buildReplicaState() *wire.Record_ReplicaState {
 		Checkpoints:           n.checkpoints.digests,
 		FirstUnconfirmedIndex: n.recovery.firstUnconfirmedIndex,
 		HighestPeerVotes:      n.core.PeerVotes.ListVotes(),
+		MemberAuthorities:     n.recovery.memberAuthorities,
 	}}
 }
 
@@ -109,6 +113,10 @@ func (n *Node) adoptEpoch() {
 	// Every forgotten vote precedes the installation of keys that this process has generated.
 	if pending := n.keys.pending; pending != nil && bytes.Equal(pending.Active.Signer.GetPublicKey(), own.ActiveKey) {
 		recovery.distrustedKeys = nil
+	}
+	// Damage must not delay the epoch, so the next one then updates the list.
+	if authorities, err := n.machine.ListMemberAuthorities(recovery.memberAuthorities); err == nil {
+		recovery.memberAuthorities = authorities
 	}
 	if !recovery.isRecovering {
 		recovery.keyGeneration = own.Generation
