@@ -191,7 +191,8 @@ func (c *Company) useDiskState(movedName string, sequence uint64, use func(*disk
 		return fmt.Errorf("%w: %s", datadir.ErrEmptyDirectory, path)
 	}
 	return datadir.UseTemporaryDirectory(path, datadir.ReplayPrefix, func(clonePath string) error {
-		if err := datadir.CloneDirectory(vfs.Default, path, movedName, clonePath); err != nil {
+		owner := datadir.Owner{ClusterID: c.genesis.ClusterID, Member: c.replica.Company}
+		if err := datadir.CloneDirectory(vfs.Default, path, movedName, clonePath, owner); err != nil {
 			return err
 		}
 		return c.replayClone(clonePath, sequence, use)

@@ -9,14 +9,17 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 )
 
 // lockFileName is locked by a running replica or issuer in its data directory.
@@ -53,18 +56,33 @@ func ExportDirectory(directory string, output io.Writer) error {
 	defer root.Close()
 	stream, _ := gzip.NewWriterLevel(output, gzip.NoCompression) // Fails only for an unknown level.
 	archive := tar.NewWriter(stream)
-	if err := archive.AddFS(lockPreservingFS{root.FS()}); err != nil {
+	if err := archive.AddFS(exportedFS{root.FS()}); err != nil {
 		return err // Without its trailer, the output cannot pass for a complete archive.
 	}
 	return errors.Join(archive.Close(), stream.Close())
 }
 
-// lockPreservingFS omits the lock file, because closing any descriptor of it would release the POSIX lock.
-type lockPreservingFS struct{ fs.FS }
+// exportedFS omits the lock file, because closing any descriptor of it would release the POSIX lock. It also omits
+// unreadable mirrors, spares and other temporary files, which a server does not need.
+type exportedFS struct{ fs.FS }
 
-func (f lockPreservingFS) ReadDir(name string) ([]fs.DirEntry, error) {
+func (f exportedFS) ReadDir(name string) ([]fs.DirEntry, error) {
 	entries, err := fs.ReadDir(f.FS, name)
-	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return name == "." && entry.Name() == lockFileName }), err
+	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
+		return f.isOmitted(path.Join(name, entry.Name()))
+	}), err
+}
+
+func (f exportedFS) isOmitted(name string) bool {
+	if !strings.HasSuffix(name, diskfile.TemporarySuffix) {
+		return name == lockFileName
+	}
+	file, err := f.Open(name)
+	if err == nil {
+		defer file.Close()
+		_, err = io.Copy(io.Discard, file)
+	}
+	return diskfile.IsDamageReport(err)
 }
 
 // ImportDirectory creates directory from an archive, atomically and durably. If directory has any entry, that

@@ -67,6 +67,9 @@ type Directory struct {
 	// fileMutex guards the owner file, the key files and fileContents, which has their correct contents by path.
 	fileMutex    sync.Mutex
 	fileContents map[string][]byte
+	// damagedPaths has the damage that the next ScrubFiles returns, and unerasedPaths the copies of retired keys whose
+	// erasure it repeats. fileMutex guards both.
+	damagedPaths, unerasedPaths []string
 }
 
 // OpenDirectory locks the data directory at path. It creates a missing or empty one for owner, and
@@ -133,11 +136,18 @@ func (d *Directory) pinOwner(owner Owner) error {
 		return err
 	}
 	d.version = version
-	if stored != owner {
-		return fmt.Errorf("%w: it has member=%q cluster=%s, expected member=%q cluster=%s",
-			ErrWrongOwner, stored.Member, stored.ClusterID, owner.Member, owner.ClusterID)
+	if err := checkOwner(stored, owner); err != nil {
+		return err
 	}
 	d.fileContents[d.joinPath(ownerFileName)] = encodeOwner(owner, version)
+	return nil
+}
+
+func checkOwner(stored, expected Owner) error {
+	if stored != expected {
+		return fmt.Errorf("%w: it has member=%q cluster=%s, expected member=%q cluster=%s",
+			ErrWrongOwner, stored.Member, stored.ClusterID, expected.Member, expected.ClusterID)
+	}
 	return nil
 }
 

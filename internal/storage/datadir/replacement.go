@@ -20,8 +20,8 @@ var ErrEmptyDirectory = errors.New("data directory holds no data")
 
 // CloneDirectory creates a data directory at outputPath with the WAL and the state of the closed one
 // at path, but not its keys. The state files, which no later process changes, are hard links where possible.
-// movedName is a result of ListMovedNames, or empty for the current data.
-func CloneDirectory(fileSystem vfs.FS, path, movedName, outputPath string) error {
+// movedName is a result of ListMovedNames, or empty for the current data. Another owner's WAL is not read.
+func CloneDirectory(fileSystem vfs.FS, path, movedName, outputPath string, owner Owner) error {
 	source, output := fileSystem.PathJoin(path, cmp.Or(movedName, currentDirectoryName)), fileSystem.PathJoin(outputPath, currentDirectoryName)
 	if _, err := fileSystem.Stat(source); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s", ErrEmptyDirectory, path)
@@ -31,35 +31,45 @@ func CloneDirectory(fileSystem vfs.FS, path, movedName, outputPath string) error
 		return err
 	}
 	defer lock.Close()
-	for _, directoryName := range []string{walDirectoryName, stateDirectoryName} {
-		names, err := fileSystem.List(fileSystem.PathJoin(source, directoryName))
-		if err = errors.Join(err, fileSystem.MkdirAll(fileSystem.PathJoin(output, directoryName), 0o700)); err != nil {
+	stored, version, err := inspectDirectory(fileSystem, path, cmp.Or(movedName, currentDirectoryName)).readOwner()
+	if err != nil {
+		return err
+	}
+	if err := checkOwner(stored, owner); err != nil {
+		return err
+	}
+	for _, name := range []string{walDirectoryName, stateDirectoryName} {
+		if err := fileSystem.MkdirAll(fileSystem.PathJoin(output, name), 0o700); err != nil {
 			return err
 		}
-		for _, name := range names {
-			cloneFile := vfs.Copy
-			if kvstore.IsDataFile(name) {
-				cloneFile = vfs.LinkOrCopy
-			} else if wal.IsMirror(name) {
-				cloneFile = copyMirror
-			} else if strings.HasSuffix(name, diskfile.TemporarySuffix) {
-				continue
-			}
-			if err := cloneFile(fileSystem, fileSystem.PathJoin(source, directoryName, name), fileSystem.PathJoin(output, directoryName, name)); err != nil {
-				return err
-			}
-		}
 	}
-	owner, version, err := inspectDirectory(fileSystem, path, cmp.Or(movedName, currentDirectoryName)).readOwner()
-	if err != nil {
+	walPath := fileSystem.PathJoin(source, walDirectoryName)
+	if err := wal.Clone(fileSystem, walPath, fileSystem.PathJoin(output, walDirectoryName)); err != nil {
+		return err
+	}
+	if err := cloneState(fileSystem, source, output); err != nil {
 		return err
 	}
 	return diskfile.OverwriteFile(fileSystem, fileSystem.PathJoin(output, ownerFileName), encodeOwner(owner, version))
 }
 
-// copyMirror ignores errors, because a mirror may be incomplete, and its segment is usually intact.
-func copyMirror(fileSystem vfs.FS, path, outputPath string) error {
-	_ = vfs.Copy(fileSystem, path, outputPath)
+func cloneState(fileSystem vfs.FS, source, output string) error {
+	source, output = fileSystem.PathJoin(source, stateDirectoryName), fileSystem.PathJoin(output, stateDirectoryName)
+	names, err := fileSystem.List(source)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		cloneFile := vfs.Copy
+		if kvstore.IsDataFile(name) {
+			cloneFile = vfs.LinkOrCopy
+		} else if strings.HasSuffix(name, diskfile.TemporarySuffix) {
+			continue
+		}
+		if err := cloneFile(fileSystem, fileSystem.PathJoin(source, name), fileSystem.PathJoin(output, name)); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -11,10 +11,16 @@ import (
 )
 
 // ScrubFiles rewrites from memory the owner file, each loaded or saved key file and their mirrors, if they are damaged
-// or missing. It returns the damaged ones, even if their repair has failed. It is safe for concurrent use.
+// or missing, and repeats failed erasures. It returns the files with damage since the previous call, even if their
+// repair has failed. It is safe for concurrent use.
 func (d *Directory) ScrubFiles() (damagedPaths []string, err error) {
 	d.fileMutex.Lock()
 	defer d.fileMutex.Unlock()
+	unerasedPaths := d.unerasedPaths
+	d.unerasedPaths = nil
+	for _, path := range unerasedPaths {
+		err = errors.Join(err, d.eraseCopy(path))
+	}
 	for _, path := range slices.Sorted(maps.Keys(d.fileContents)) {
 		for _, filePath := range []string{path, path + mirrorSuffix} {
 			diskfile.DropCachedFile(d.fileSystem, filePath)
@@ -22,7 +28,7 @@ func (d *Directory) ScrubFiles() (damagedPaths []string, err error) {
 			if isDamage(fileErr) || (fileErr == nil && !bytes.Equal(content, d.fileContents[path])) {
 				// A crash or an earlier release can leave a file without a mirror.
 				if filePath == path || !errors.Is(fileErr, fs.ErrNotExist) {
-					damagedPaths = append(damagedPaths, filePath)
+					d.damagedPaths = append(d.damagedPaths, filePath)
 				}
 				fileErr = d.rewriteFile(filePath, d.fileContents[path])
 			}
@@ -31,5 +37,7 @@ func (d *Directory) ScrubFiles() (damagedPaths []string, err error) {
 			}
 		}
 	}
-	return damagedPaths, err
+	damagedPaths, d.damagedPaths = d.damagedPaths, nil
+	slices.Sort(damagedPaths)
+	return slices.Compact(damagedPaths), err
 }

@@ -57,20 +57,32 @@ func (d *Directory) LoadSigningKeys() ([]SigningKey, error) {
 		return nil, err
 	}
 	for _, path := range temporaryPaths {
-		if err := d.eraseFile(path); err != nil {
+		if err := d.absorbDamage(path, d.eraseFile(path)); err != nil {
 			return nil, err
 		}
 	}
 	var keys []SigningKey
 	for _, path := range keyPaths {
 		key, content, err := d.readSigningKey(path)
-		if err != nil {
+		if err != nil && d.isErasureRemnant(path) {
+			d.damagedPaths = append(d.damagedPaths, path)
+			continue
+		} else if err != nil {
 			return nil, fmt.Errorf("signing key file %s: %w", path, err)
 		}
 		keys, d.fileContents[path] = append(keys, key), content
 	}
 	// A killed process may have renamed a key file without syncing the directory.
 	return keys, diskfile.SyncDirectory(d.fileSystem, d.joinPath(keyDirectoryName))
+}
+
+// isErasureRemnant reports whether one copy of the key at path is missing, and the other has a damaged inode, which no
+// erasure can remove. The key then counts as missing. If it is in force after all, the replica recovers (C5).
+func (d *Directory) isErasureRemnant(path string) bool {
+	_, err := d.fileSystem.Stat(path)
+	_, mirrorErr := d.fileSystem.Stat(path + mirrorSuffix)
+	errs := errors.Join(err, mirrorErr)
+	return errors.Is(errs, fs.ErrNotExist) && diskfile.IsDamageReport(errs)
 }
 
 // listKeyFiles returns the sorted paths of the key files, even of those with only a mirror, and the temporary files.
@@ -118,16 +130,31 @@ func (d *Directory) EraseSigningKey(publicKey []byte) error {
 	clear(d.fileContents[path])
 	delete(d.fileContents, path)
 	for _, filePath := range []string{path + mirrorSuffix, path} {
-		// The rename comes first, or a crash would leave a key file that looks corrupt.
-		err := diskfile.RenameDurably(d.fileSystem, filePath, filePath+diskfile.TemporarySuffix)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := d.eraseFile(filePath + diskfile.TemporarySuffix); err != nil {
+		if err := d.eraseCopy(filePath); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// eraseCopy erases one copy of a key. If damage prevents that, each ScrubFiles reports it and tries again.
+func (d *Directory) eraseCopy(path string) error {
+	temporaryPath := path + diskfile.TemporarySuffix
+	err := d.eraseFile(temporaryPath) // The rename would free the blocks that a failed rewrite has left there.
+	if err == nil {
+		// The rename comes first, or a crash would leave a key file that looks corrupt.
+		err = diskfile.RenameDurably(d.fileSystem, path, temporaryPath)
+	}
+	if err == nil {
+		err = d.eraseFile(temporaryPath)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil && !slices.Contains(d.unerasedPaths, path) {
+		d.unerasedPaths = append(d.unerasedPaths, path)
+	}
+	return d.absorbDamage(path, err)
 }
 
 func (d *Directory) overwriteWithZeros(path string) error {
@@ -135,12 +162,18 @@ func (d *Directory) overwriteWithZeros(path string) error {
 	if err != nil {
 		return err
 	}
-	return diskfile.OverwriteFile(d.fileSystem, path, make([]byte, info.Size()))
+	// This needs no new block, but first reads the page. A write of whole pages does not, and remaps a bad sector.
+	err = diskfile.OverwriteFile(d.fileSystem, path, make([]byte, info.Size()))
+	if diskfile.IsDamageReport(err) {
+		pageCount := (info.Size() + diskfile.PageBytes - 1) / diskfile.PageBytes
+		_ = diskfile.OverwriteFile(d.fileSystem, path, make([]byte, pageCount*diskfile.PageBytes)) // Nothing else can.
+	}
+	return err
 }
 
 func (d *Directory) eraseFile(path string) error {
 	// A copy-on-write file system needs space for the zeros, and would not overwrite the key anyway.
-	if err := d.overwriteWithZeros(path); errors.Is(err, fs.ErrNotExist) {
+	if err := d.absorbDamage(path, d.overwriteWithZeros(path)); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil && !errors.Is(err, diskfile.ErrDiskFull) {
 		return err

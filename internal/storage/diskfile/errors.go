@@ -35,11 +35,18 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+var errDirectorySync = fmt.Errorf("%w: directory sync", ErrFatal)
+
 // errStructureCorrupt is Linux's EUCLEAN, which other systems do not define.
 const errStructureCorrupt = syscall.Errno(117)
 
-// isDamageReport reports whether a read has failed in the disk (EIO), or in the metadata that ext4 and XFS verify.
-func isDamageReport(err error) bool {
+// IsDamageReport reports whether an operation has failed in the disk (EIO), or in the metadata that ext4 and XFS
+// verify. Not only reads do: a lookup verifies the inode, and a write of part of a page first reads that page.
+// A failed sync of a directory never counts, because it concerns more than one file.
+func IsDamageReport(err error) bool {
+	if errors.Is(err, errDirectorySync) {
+		return false
+	}
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errStructureCorrupt)
 }
 

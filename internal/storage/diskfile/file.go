@@ -22,6 +22,9 @@ const FormatVersion = 1
 // submitted writes, so megabytes must not be submitted together.
 const WritebackBytes = 128 << 10
 
+// PageBytes is the unit in which a file becomes unreadable.
+const PageBytes = 4 << 10
+
 // File modes, names and envelope field lengths.
 const (
 	directoryMode   = 0o700
@@ -34,7 +37,6 @@ const (
 )
 
 const (
-	pageBytes        = 4 << 10
 	readAttemptCount = 5
 	readRetryDelay   = 200 * time.Millisecond
 )
@@ -104,24 +106,26 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 	return data, ReadAt(file, data, 0)
 }
 
-// SalvageFile is ReadFile, but beside ErrUnreadable it returns the readable pages, with zeros in place of the others.
-func SalvageFile(fileSystem vfs.FS, path string) ([]byte, error) {
-	data, readErr := ReadFile(fileSystem, path)
+// SalvageFile is ReadFile, but beside ErrUnreadable it returns the readable pages, with zeros in place of the others,
+// and the offsets of those others in ascending order.
+func SalvageFile(fileSystem vfs.FS, path string) (data []byte, unreadableOffsets []int, readErr error) {
+	data, readErr = ReadFile(fileSystem, path)
 	if !errors.Is(readErr, ErrUnreadable) {
-		return data, readErr
+		return data, nil, readErr
 	}
 	file, err := fileSystem.Open(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer file.Close()
-	for offset := 0; offset < len(data); offset += pageBytes {
-		page := data[offset:min(offset+pageBytes, len(data))]
+	for offset := 0; offset < len(data); offset += PageBytes {
+		page := data[offset:min(offset+PageBytes, len(data))]
 		if _, err := file.ReadAt(page, int64(offset)); err != nil {
 			clear(page)
+			unreadableOffsets = append(unreadableOffsets, offset)
 		}
 	}
-	return data, readErr
+	return data, unreadableOffsets, readErr
 }
 
 // DropCachedFile makes the next read of the synced file at path bypass the page cache.
@@ -144,7 +148,7 @@ func ReadAt(file io.ReaderAt, data []byte, offset int64) error {
 func readWithRetries(file io.ReaderAt, data []byte, offset int64, attemptCount int) error {
 	for attempt := 1; len(data) > 0; attempt++ {
 		_, err := file.ReadAt(data, offset)
-		if !isDamageReport(err) {
+		if !IsDamageReport(err) {
 			return err
 		}
 		if attempt == attemptCount {
@@ -231,11 +235,14 @@ func RenameDurably(fileSystem vfs.FS, oldPath, newPath string) error {
 // SyncDirectory makes the entries of the directory at path durable.
 func SyncDirectory(fileSystem vfs.FS, path string) error {
 	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return ClassifyFatalError(err)
+	if err == nil {
+		defer directory.Close()
+		err = directory.Sync()
 	}
-	defer directory.Close()
-	return ClassifyFatalError(directory.Sync())
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDirectorySync, err)
+	}
+	return nil
 }
 
 // CreateDirectory durably creates path and its missing ancestors.

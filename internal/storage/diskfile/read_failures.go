@@ -29,7 +29,7 @@ type ReadFailures struct {
 
 // ReadAt is the function ReadAt for the file that f belongs to.
 func (f *ReadFailures) ReadAt(file io.ReaderAt, data []byte, offset int64) error {
-	firstPage, lastPage := offset/pageBytes, (offset+int64(len(data))-1)/pageBytes
+	firstPage, lastPage := offset/PageBytes, (offset+int64(len(data))-1)/PageBytes
 	attemptCount := readAttemptCount
 	if lastTime := f.lastTime.Load(); lastTime != nil && time.Since(*lastTime) < failedFileDuration {
 		if f.hasFailedPage(firstPage, lastPage) {

@@ -37,9 +37,9 @@ func TestReadFailuresSpareBadPagesAndForgetThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const badPageCount, valueBytes = 16, 128
 		var failures ReadFailures
-		file := &failingFile{start: pageBytes, end: (1 + badPageCount) * pageBytes, err: syscall.EIO}
-		require.ErrorIs(t, failures.ReadAt(file, make([]byte, 2*pageBytes), 0), ErrUnreadable)
-		for offset := int64(0); offset < file.end+pageBytes; offset += valueBytes {
+		file := &failingFile{start: PageBytes, end: (1 + badPageCount) * PageBytes, err: syscall.EIO}
+		require.ErrorIs(t, failures.ReadAt(file, make([]byte, 2*PageBytes), 0), ErrUnreadable)
+		for offset := int64(0); offset < file.end+PageBytes; offset += valueBytes {
 			err := failures.ReadAt(file, make([]byte, valueBytes), offset)
 			require.Equal(t, file.start <= offset && offset < file.end, err != nil, "offset=%d", offset)
 		}

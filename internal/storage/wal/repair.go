@@ -2,10 +2,13 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 )
@@ -17,6 +20,8 @@ type segmentFiles struct {
 	data, mirror []byte
 	// readErr and mirrorReadErr are nil or an ErrUnreadable.
 	readErr, mirrorReadErr error
+	// unreadableOffsets has the offsets of the unreadable pages of data, in ascending order.
+	unreadableOffsets []int
 }
 
 // loadedSegment is a segment whose damaged frames are replaced with those of its mirror.
@@ -29,25 +34,29 @@ type loadedSegment struct {
 	isEndUncertain bool
 
 	isDamaged, isMirrorDamaged, isMirrorComplete bool
+	// wasTruncated reports that only the mirror exists, because a release without mirrors has truncated the segment.
+	wasTruncated bool
 }
 
 func (s *loadedSegment) getNextIndex() uint64 { return s.firstIndex + uint64(len(s.records)) }
 
 func (w *WAL) readSegmentFiles(firstIndex uint64) (*segmentFiles, error) {
-	var failure error
-	readFile := func(path string) ([]byte, error) {
-		data, err := diskfile.SalvageFile(w.fileSystem, path)
-		if errors.Is(err, diskfile.ErrUnreadable) {
-			return data, err
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			failure = errors.Join(failure, err)
-		}
-		return data, nil
-	}
 	files := &segmentFiles{firstIndex: firstIndex}
-	files.data, files.readErr = readFile(w.getSegmentPath(firstIndex))
-	files.mirror, files.mirrorReadErr = readFile(w.getMirrorPath(firstIndex))
-	return files, failure
+	var err, mirrorErr error
+	files.data, files.unreadableOffsets, err = diskfile.SalvageFile(w.fileSystem, w.getSegmentPath(firstIndex))
+	// A segment that cannot be opened cannot be replaced or truncated either, so that is a failure.
+	if errors.Is(err, diskfile.ErrUnreadable) {
+		files.readErr, err = err, nil
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	files.mirror, _, mirrorErr = diskfile.SalvageFile(w.fileSystem, w.getMirrorPath(firstIndex))
+	if diskfile.IsDamageReport(mirrorErr) {
+		files.mirrorReadErr = fmt.Errorf("%w: mirror: %w", diskfile.ErrUnreadable, mirrorErr)
+	} else if !errors.Is(mirrorErr, fs.ErrNotExist) {
+		err = errors.Join(err, mirrorErr)
+	}
+	return files, err
 }
 
 // mergeFrames returns data with each invalid frame, and an invalid envelope, replaced by the valid one at the same
@@ -80,20 +89,42 @@ func (f *segmentFiles) decodeFiles(checkEnd func(*loadedSegment) error) (*loaded
 	if err != nil {
 		return nil, errors.Join(err, f.readErr, f.mirrorReadErr)
 	}
-	end, marker := content.endOffset, encodeSyncMarker(content.salt)
-	hasMarker := func(data []byte) bool { return bytes.HasPrefix(data[min(end, len(data)):], marker) }
+	end := content.endOffset
 	segment := &loadedSegment{segmentContent: content, firstIndex: f.firstIndex, frames: merged[:end]}
 	segment.isDamaged = mirroredEnd > 0 || f.readErr != nil || len(f.data) < end
-	mayHaveLostFrames := mirroredEnd == end || f.readErr != nil || len(f.data) < end
-	segment.isEndUncertain = mayHaveLostFrames && !hasMarker(f.data) && !hasMarker(f.mirror)
-	// After a power cut, an intact mirror can end early or with zeros.
-	mirroredFrames := bytes.TrimRight(f.mirror[:min(end, len(f.mirror))], "\x00")
+	segment.isEndUncertain = f.mayHaveLostFrames(content.salt, end, mirroredEnd)
+	if mirroredEnd == end { // Its sync has succeeded.
+		segment.unmarkedFrame = nil
+	}
+	// After a power cut, an intact mirror can end early or with zeros. Its marker can precede a failed append's frame.
+	mirroredFrames := bytes.TrimSuffix(f.mirror, encodeSyncMarker(content.salt))
+	mirroredFrames = bytes.TrimRight(mirroredFrames[:min(end, len(mirroredFrames))], "\x00")
 	segment.isMirrorDamaged = f.mirrorReadErr != nil || !bytes.HasPrefix(segment.frames, mirroredFrames)
 	segment.isMirrorComplete = f.mirrorReadErr == nil && bytes.Equal(segment.frames, f.mirror)
 	if err := checkEnd(segment); err != nil {
 		return nil, errors.Join(err, f.readErr, f.mirrorReadErr)
 	}
 	return segment, nil
+}
+
+// mayHaveLostFrames reports whether an acknowledged frame may have followed the valid ones, which end at end. The
+// header of such a frame was synced at that offset, so only damage there, or to a frame that starts there, can hide it.
+func (f *segmentFiles) mayHaveLostFrames(salt segmentSalt, end, mirroredEnd int) bool {
+	tail, mirrorTail := f.data[min(end, len(f.data)):], f.mirror[min(end, len(f.mirror)):]
+	switch marker := encodeSyncMarker(salt); {
+	case bytes.HasPrefix(mirrorTail, marker):
+		return false
+	case containsFrameHeader(mirrorTail, salt): // A mirror gets only synced frames.
+		return true
+	case bytes.HasPrefix(tail, marker):
+		return false
+	case mirroredEnd == end || len(f.data) < end: // The damage to the last frame may extend beyond it.
+		return true
+	}
+	hasPartialFrame := bytes.Contains(tail, salt[:])
+	return slices.ContainsFunc(f.unreadableOffsets, func(offset int) bool {
+		return offset+diskfile.PageBytes > end && (offset < end+frameHeaderBytes || hasPartialFrame)
+	})
 }
 
 // loadSegment reads a segment at a start. successor is nil for the last one.
@@ -115,55 +146,100 @@ func (w *WAL) loadSegment(firstIndex uint64, successor *loadedSegment) (*loadedS
 	})
 }
 
-// loadSegments returns the segments, oldest first. It removes the mirrors that have outlasted their segment's
-// truncation, by a crash or under a release without mirrors, unless the segments continue them.
-func (w *WAL) loadSegments() ([]*loadedSegment, error) {
+// loadSegments returns the segments, oldest first. obsoletePaths has the mirrors that have outlasted their segment's
+// truncation, by a crash or under a release without mirrors, and that the segments do not continue.
+func (w *WAL) loadSegments() (segments []*loadedSegment, obsoletePaths []string, err error) {
 	segmentIndexes, mirrorIndexes, err := w.listFiles()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var segments []*loadedSegment
 	var successor *loadedSegment
 	firstIndexes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(segmentIndexes, mirrorIndexes))))
+	// Such a release opens a segment at its start. Without that sign, the loss of the oldest segments is damage.
+	hasEarlierReleaseRun := len(segmentIndexes) > 0 && !slices.Contains(mirrorIndexes, slices.Max(segmentIndexes))
 	for _, firstIndex := range slices.Backward(firstIndexes) {
 		segment, err := w.loadSegment(firstIndex, successor)
 		isTruncated := len(segmentIndexes) > 0 && firstIndex < segmentIndexes[0]
 		switch {
 		case err == nil:
+			segment.wasTruncated = isTruncated && hasEarlierReleaseRun
 			segments, successor = append(segments, segment), segment
 		case isTruncated && errors.Is(err, diskfile.ErrCorrupt):
-			if err := diskfile.RemoveIfPresent(w.fileSystem, w.getMirrorPath(firstIndex)); err != nil {
-				return nil, err
-			}
+			obsoletePaths = append(obsoletePaths, w.getMirrorPath(firstIndex))
 		default:
-			return nil, fmt.Errorf("WAL segment %s: %w", w.getSegmentPath(firstIndex), err)
+			return nil, nil, fmt.Errorf("WAL segment %s: %w", w.getSegmentPath(firstIndex), err)
 		}
 	}
 	slices.Reverse(segments)
-	return segments, nil
+	return segments, obsoletePaths, nil
+}
+
+// encodeFile returns the content of an intact file for the segment.
+func (s *loadedSegment) encodeFile() []byte { return slices.Concat(s.frames, encodeSyncMarker(s.salt)) }
+
+// Clone writes the records that Open would return for the closed WAL at path to the existing directory at outputPath.
+// It changes nothing at path.
+func Clone(fileSystem vfs.FS, path, outputPath string) error {
+	source, output := &WAL{fileSystem: fileSystem, path: path}, &WAL{fileSystem: fileSystem, path: outputPath}
+	segments, _, err := source.loadSegments()
+	if err != nil {
+		return err
+	}
+	for _, segment := range segments {
+		segmentPath := output.getSegmentPath(segment.firstIndex)
+		if err := diskfile.OverwriteFile(fileSystem, segmentPath, segment.encodeFile()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // repairSegment durably replaces a damaged segment, then removes a mirror that differs from it. New files leave bad
-// sectors behind.
-func (w *WAL) repairSegment(segment *loadedSegment) error {
+// sectors behind. After ErrDiskFull both files are unchanged. hasStaleMirror reports a mirror that cannot be removed.
+func (w *WAL) repairSegment(segment *loadedSegment) (hasStaleMirror bool, err error) {
 	if path := w.getSegmentPath(segment.firstIndex); segment.isDamaged {
-		w.repairedPaths = append(w.repairedPaths, path)
-		content := slices.Concat(segment.frames, encodeSyncMarker(segment.salt))
-		if err := diskfile.WriteFileAtomically(w.fileSystem, path, content); err != nil {
-			return errors.Join(err, w.removeFile(path+diskfile.TemporarySuffix))
+		if !segment.wasTruncated {
+			w.reportDamage(path)
 		}
+		if err := diskfile.WriteFileAtomically(w.fileSystem, path, segment.encodeFile()); err != nil {
+			return false, cmp.Or(w.removeFile(path+diskfile.TemporarySuffix), err)
+		}
+		segment.isDamaged = false
 	}
 	path := w.getMirrorPath(segment.firstIndex)
 	if segment.isMirrorDamaged {
-		w.repairedPaths = append(w.repairedPaths, path)
+		w.reportDamage(path)
 	}
 	if segment.isMirrorComplete {
-		return nil
+		return false, nil
 	}
-	return w.removeFile(path)
+	isRemoved, err := w.discardFile(path)
+	return !isRemoved, err
 }
 
-// TakeRepairedPaths returns the files in which Open or Scrub has found repairable damage since the previous call.
+func (w *WAL) reportDamage(path string) {
+	if !slices.Contains(w.repairedPaths, path) {
+		w.repairedPaths = append(w.repairedPaths, path)
+	}
+}
+
+// absorbDamage returns err, the result of an operation on the mirror or spare at path, unless it reports damage. The
+// WAL works without such a file.
+func (w *WAL) absorbDamage(path string, err error) error {
+	if !diskfile.IsDamageReport(err) {
+		return err
+	}
+	w.reportDamage(path)
+	return nil
+}
+
+// discardFile is removeFile for a mirror or spare, which stays if its inode is damaged.
+func (w *WAL) discardFile(path string) (isRemoved bool, err error) {
+	err = w.removeFile(path)
+	return err == nil, w.absorbDamage(path, err)
+}
+
+// TakeRepairedPaths returns the files in which the WAL has found tolerable damage since the previous call.
 func (w *WAL) TakeRepairedPaths() []string {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

@@ -62,12 +62,16 @@ func (w *WAL) scrubSegment(firstIndex uint64) error {
 	if err != nil {
 		return err
 	}
-	return w.recordFailure(w.replaceFiles(segment))
+	segment.wasTruncated = w.segments[position].wasTruncated
+	err = w.replaceFiles(segment)
+	w.segments[position].wasTruncated = segment.wasTruncated && segment.isDamaged
+	return w.recordFailure(err)
 }
 
 // replaceFiles repairs the files of segment, and directs later appends to the new ones.
 func (w *WAL) replaceFiles(segment *loadedSegment) error {
-	if err := w.repairSegment(segment); err != nil {
+	hasStaleMirror, err := w.repairSegment(segment)
+	if err != nil {
 		return err
 	}
 	if segment.firstIndex == w.getLastSegment().firstIndex {
@@ -77,8 +81,11 @@ func (w *WAL) replaceFiles(segment *loadedSegment) error {
 			return w.failure
 		}
 		writer.salt, writer.endOffset = w.active.salt, w.active.endOffset
-		_ = w.active.closeFiles() // Their frames are durable, and their errors are those that were just repaired.
+		_ = w.closeFiles(w.active) // Their frames are durable, and their errors are those that were just repaired.
 		w.active = writer
+	}
+	if hasStaleMirror {
+		return nil
 	}
 	return w.restoreMirror(segment)
 }

@@ -51,6 +51,8 @@ type WAL struct {
 	// active is the last segment, or nil in an empty WAL.
 	active    *segmentWriter
 	lastIndex uint64
+	// isSealed makes the next frame start a segment, because the mirror of active may still have an end marker.
+	isSealed bool
 	// isRetryExpected reports that the last Append returned ErrDiskFull, perhaps after syncing a prefix.
 	isRetryExpected bool
 	failure         error
@@ -62,15 +64,17 @@ type WAL struct {
 type segmentExtent struct {
 	firstIndex uint64
 	endOffset  int
+	// wasTruncated is that of the loadedSegment, until its file is rewritten.
+	wasTruncated bool
 }
 
 type segmentWriter struct {
-	file vfs.File
-	// mirror is nil unless it has all frames up to endOffset.
-	mirror    vfs.File
-	salt      segmentSalt
-	endOffset int64
-	fileBytes int64
+	file          vfs.File
+	mirror        mirrorWriter
+	salt          segmentSalt
+	endOffset     int64
+	fileBytes     int64
+	hasFailedSync bool
 }
 
 // Open returns the WAL in the existing directory at path and its records, oldest first, all of which are durable. It
@@ -78,10 +82,16 @@ type segmentWriter struct {
 // anything that was synced (C4).
 func Open(fileSystem vfs.FS, path string) (*WAL, []*wire.Record, error) {
 	w := &WAL{fileSystem: fileSystem, path: path, preallocationBytes: defaultPreallocationBytes, creationTimes: map[string]time.Time{}}
-	segments, err := w.loadSegments()
+	segments, obsoletePaths, err := w.loadSegments()
 	if err != nil {
 		return nil, nil, err
-	} else if len(segments) == 0 {
+	}
+	for _, obsoletePath := range obsoletePaths {
+		if _, err := w.discardFile(obsoletePath); err != nil {
+			return nil, nil, err
+		}
+	}
+	if len(segments) == 0 {
 		return w, nil, nil
 	}
 	if err := w.resumeSegments(segments); err != nil {
@@ -121,19 +131,30 @@ func (w *WAL) listFiles() (segmentIndexes, mirrorIndexes []uint64, err error) {
 	return segmentIndexes, mirrorIndexes, err
 }
 
-// resumeSegments repairs the files of segments, and reopens the last one.
+// resumeSegments repairs the files of segments, and reopens the last one. On a full disk it leaves a repair to Scrub.
 func (w *WAL) resumeSegments(segments []*loadedSegment) error {
+	var unmirroredSegments []*loadedSegment
 	for _, segment := range segments {
-		w.segments = append(w.segments, segmentExtent{firstIndex: segment.firstIndex, endOffset: segment.endOffset})
-		if err := w.repairSegment(segment); err != nil {
+		hasStaleMirror, err := w.repairSegment(segment)
+		if errors.Is(err, diskfile.ErrDiskFull) {
+			hasStaleMirror, err = true, w.syncMirror(segment.firstIndex)
+		}
+		if err != nil {
 			return err
 		}
+		if !hasStaleMirror {
+			unmirroredSegments = append(unmirroredSegments, segment)
+		}
+		w.isSealed = hasStaleMirror // That of the last segment remains.
+		extent := segmentExtent{firstIndex: segment.firstIndex, endOffset: segment.endOffset}
+		extent.wasTruncated = segment.wasTruncated && segment.isDamaged
+		w.segments = append(w.segments, extent)
 	}
 	// Its sync of the directory also makes the removal of a mirror's end marker durable.
-	if err := w.resumeSegment(segments[len(segments)-1].segmentContent); err != nil {
+	if err := w.resumeSegment(segments[len(segments)-1]); err != nil {
 		return err
 	}
-	for _, segment := range segments {
+	for _, segment := range unmirroredSegments {
 		if err := w.restoreMirror(segment); err != nil {
 			return err
 		}
@@ -146,7 +167,7 @@ func (w *WAL) getLastSegment() *segmentExtent { return &w.segments[len(w.segment
 // resumeSegment reopens the last segment. A killed process may have left its name or its last frame
 // in the page cache only, so both are synced. After a failed sync Linux keeps that frame in clean pages,
 // which no later sync writes, so it is first written again.
-func (w *WAL) resumeSegment(content segmentContent) (err error) {
+func (w *WAL) resumeSegment(content *loadedSegment) (err error) {
 	if w.active, err = openSegmentWriter(w.fileSystem, w.getSegmentPath(w.getLastSegment().firstIndex)); err != nil {
 		return err
 	}
@@ -154,8 +175,13 @@ func (w *WAL) resumeSegment(content segmentContent) (err error) {
 	if err := diskfile.SyncDirectory(w.fileSystem, w.path); err != nil {
 		return err
 	}
-	if _, err := w.active.file.WriteAt(content.unmarkedFrame, int64(content.endOffset-len(content.unmarkedFrame))); err != nil {
+	frameOffset := int64(content.endOffset - len(content.unmarkedFrame))
+	if _, err := w.active.file.WriteAt(content.unmarkedFrame, frameOffset); err != nil {
 		return diskfile.ClassifyWriteError(err)
+	}
+	if content.isDamaged { // The marker's page may be unreadable.
+		w.active.endOffset = int64(content.endOffset)
+		return diskfile.ClassifyFatalError(w.active.file.SyncData())
 	}
 	return w.active.syncUpTo(int64(content.endOffset))
 }
@@ -209,7 +235,7 @@ func countFrameRecords(records []*wire.Record) int {
 }
 
 func (w *WAL) writeFrame(records []*wire.Record) (err error) {
-	if w.active == nil || records[0].StartsSegment {
+	if w.active == nil || w.isSealed || records[0].StartsSegment {
 		err = w.startSegment(records)
 	} else {
 		err = w.writeRecords(w.active, nil, records)
@@ -220,40 +246,62 @@ func (w *WAL) writeFrame(records []*wire.Record) (err error) {
 	extent := w.getLastSegment()
 	startOffset := extent.endOffset
 	w.lastIndex, extent.endOffset = records[len(records)-1].Index, int(w.active.endOffset)
-	return w.active.writeMirror(w.buffer[:extent.endOffset-startOffset], startOffset)
+	return w.writeMirror(&w.active.mirror, w.buffer[:extent.endOffset-startOffset], startOffset)
 }
 
 // startSegment writes the header and the first frame to a spare or new file, then renames it.
 func (w *WAL) startSegment(records []*wire.Record) error {
 	path := w.getSegmentPath(records[0].Index)
-	if len(w.sparePaths) == 0 {
-		w.sparePaths = append(w.sparePaths, path+diskfile.TemporarySuffix)
-		w.creationTimes[w.sparePaths[0]] = time.Now()
-	}
-	segment, err := openSegmentWriter(w.fileSystem, w.sparePaths[0])
+	segment, err := w.writeSpare(path, records)
 	if err != nil {
 		return err
 	}
-	_, _ = rand.Read(segment.salt[:]) // crypto/rand.Read never fails.
-	if err = w.writeRecords(segment, diskfile.EncodeEnvelope(segmentMagic, diskfile.FormatVersion, segment.salt[:]), records); err == nil {
-		err = w.renameFile(w.sparePaths[0], path)
-	}
-	if err != nil {
+	if err := w.renameFile(w.sparePaths[0], path); err != nil {
 		return errors.Join(err, segment.file.Close())
 	}
 	previous := w.active
-	w.active, w.sparePaths = segment, w.sparePaths[1:]
+	w.active, w.sparePaths, w.isSealed = segment, w.sparePaths[1:], false
 	w.segments = append(w.segments, segmentExtent{firstIndex: records[0].Index})
-	segment.mirror, err = w.openMirror(records[0].Index)
-	return errors.Join(err, diskfile.ClassifyFatalError(previous.closeFiles()))
+	return errors.Join(w.openMirror(&segment.mirror, records[0].Index), w.closeFiles(previous))
 }
 
-// closeFiles accepts a nil writer.
-func (s *segmentWriter) closeFiles() error {
-	if s == nil {
+// writeSpare writes the start of the segment at path to sparePaths[0], which it creates if there is no spare. It
+// discards each damaged spare, so that no later start meets it again.
+func (w *WAL) writeSpare(path string, records []*wire.Record) (*segmentWriter, error) {
+	for {
+		isNewFile := len(w.sparePaths) == 0
+		if isNewFile {
+			w.sparePaths = append(w.sparePaths, path+diskfile.TemporarySuffix)
+			w.creationTimes[w.sparePaths[0]] = time.Now()
+		}
+		sparePath, hasFailedSync := w.sparePaths[0], false
+		segment, err := openSegmentWriter(w.fileSystem, sparePath)
+		if err == nil {
+			_, _ = rand.Read(segment.salt[:]) // crypto/rand.Read never fails.
+			envelope := diskfile.EncodeEnvelope(segmentMagic, diskfile.FormatVersion, segment.salt[:])
+			if err = w.writeRecords(segment, envelope, records); err == nil {
+				return segment, nil
+			}
+			err, hasFailedSync = errors.Join(err, segment.file.Close()), segment.hasFailedSync
+		}
+		if isNewFile || !diskfile.IsDamageReport(err) {
+			return nil, err
+		}
+		w.reportDamage(sparePath)
+		w.sparePaths = w.sparePaths[1:]
+		delete(w.creationTimes, sparePath)
+		if _, removalErr := w.discardFile(sparePath); removalErr != nil || hasFailedSync {
+			return nil, errors.Join(err, removalErr)
+		}
+	}
+}
+
+// closeFiles accepts a nil segment.
+func (w *WAL) closeFiles(segment *segmentWriter) error {
+	if segment == nil {
 		return nil
 	}
-	return errors.Join(s.closeMirror(), s.file.Close())
+	return errors.Join(w.closeMirror(&segment.mirror), diskfile.ClassifyFatalError(segment.file.Close()))
 }
 
 func (w *WAL) renameFile(oldPath, newPath string) error {
@@ -300,6 +348,7 @@ func (w *WAL) writeRecords(segment *segmentWriter, prefix []byte, records []*wir
 // only improves the detection of damage, so it is not synced and a full disk may omit it.
 func (s *segmentWriter) syncUpTo(endOffset int64) error {
 	if err := s.file.SyncData(); err != nil {
+		s.hasFailedSync = true
 		return diskfile.ClassifyFatalError(err)
 	}
 	s.endOffset = endOffset
@@ -323,7 +372,7 @@ func (w *WAL) Truncate(index uint64) error {
 }
 
 func (w *WAL) removeSegment(firstIndex uint64) error {
-	if err := w.removeFile(w.getMirrorPath(firstIndex)); err != nil {
+	if _, err := w.discardFile(w.getMirrorPath(firstIndex)); err != nil {
 		return err
 	}
 	path := w.getSegmentPath(firstIndex)
@@ -360,8 +409,8 @@ func (w *WAL) Close() error {
 	w.pendingCloses.Wait()
 	active := w.active
 	if active != nil { // Even after a failure, no later frame was acknowledged. The mirror may lack anything.
-		_ = active.writeMirror(encodeSyncMarker(active.salt), int(active.endOffset))
+		_ = w.writeMirror(&active.mirror, encodeSyncMarker(active.salt), int(active.endOffset))
 	}
 	w.active, w.failure = nil, diskfile.ErrClosed
-	return active.closeFiles()
+	return w.closeFiles(active)
 }

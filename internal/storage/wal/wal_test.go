@@ -121,15 +121,27 @@ func TestWALHandlesFailureOfEveryOperation(t *testing.T) {
 			for skipCount := 0; ; skipCount++ {
 				disk, injector := vfs.NewCrashableMem(), &disktest.FaultInjector{}
 				wal, _ := openWAL(t, createDirectory(t, errorfs.Wrap(disk, injector)))
-				injector.ScheduleFault(fault.matches, skipCount, fault.err)
+				var isFileOptional bool // Describes the last match, which is the failed operation.
+				injector.ScheduleFault(func(operation errorfs.Op) bool {
+					isReusedSpare := slices.Contains(wal.sparePaths, operation.Path) &&
+						operation.Path != wal.getPath(wal.lastIndex+1, spareSuffix)
+					isFileOptional = IsMirror(operation.Path) ||
+						(isReusedSpare && !disktest.IsSync(operation) && operation.Kind != errorfs.OpRename)
+					return fault.matches(operation)
+				}, skipCount, fault.err)
 				completedSteps := 0
 				err := runWALScenario(wal, func() { completedSteps++ })
 				if !injector.HasTriggered() {
 					require.Greater(t, skipCount, walStepCount)
 					return
 				}
-				require.ErrorIs(t, err, fault.expected)
-				require.ErrorIs(t, wal.Append(nil), fault.expected)
+				expected := fault.expected
+				if errors.Is(fault.err, syscall.EIO) && isFileOptional {
+					expected = nil
+					require.Len(t, wal.TakeRepairedPaths(), 1)
+				}
+				require.ErrorIs(t, err, expected)
+				require.ErrorIs(t, wal.Append(nil), expected)
 				requireRecoveredWAL(t, disktest.CrashImage{Disk: disk.CrashClone(vfs.CrashCloneCfg{}), CompletedSteps: completedSteps})
 			}
 		})

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,4 +130,15 @@ func FlipBit(t testing.TB, fileSystem vfs.FS, path string, offset int) {
 	data := MustReadFile(t, fileSystem, path)
 	data[offset] ^= 1 << (offset % 8)
 	require.NoError(t, diskfile.WriteFileAtomically(fileSystem, path, data))
+}
+
+// DamageInode returns fileSystem, on which every operation on the file at path fails as it does on ext4 if the checksum
+// of its inode is wrong. The file's directory still lists it.
+func DamageInode(fileSystem vfs.FS, path string) vfs.FS {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Path == path {
+			return syscall.EBADMSG
+		}
+		return nil
+	}))
 }
