@@ -25,7 +25,7 @@ func Open(configPath string) (*Session, error) {
 // atomically while that holds the same enrollment, and a new member list replaces the trust file.
 // A failure of either is logged to slog.Default.
 func OpenContext(ctx context.Context, configPath string) (*Session, error) {
-	file, err := config.LoadClient(configPath)
+	file, err := config.ResolveClient(ctx, configPath)
 	if err != nil {
 		return nil, err
 	}

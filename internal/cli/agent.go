@@ -64,7 +64,9 @@ To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load 
 		logger, stopLog := startServerLog(command, logLevel, false)
 		defer stopLog()
 		runner := &agentRunner{call: call, config: agentConfig}
-		server := reload.Server[*config.Client]{LoadConfig: agentConfig.LoadClientConfig, Run: runner.runAgent, Logger: logger}
+		server := reload.Server[*config.Client]{
+			LoadConfig: agentConfig.LoadClientConfig, Prepare: runner.prepareAgent, Logger: logger,
+		}
 		return server.Serve(command.Context(), clientConfig, hangups)
 	})
 	_ = flags.MarkHidden("json") // The agent prints no record. This fails only for an undefined flag.
@@ -76,6 +78,11 @@ type agentRunner struct {
 	call     *invocation
 	config   agent.Config
 	previous *agent.Agent
+}
+
+func (r *agentRunner) prepareAgent(clientConfig *config.Client, logger *slog.Logger) (reload.RunFunc, error) {
+	run := func(ctx context.Context) error { return r.runAgent(ctx, clientConfig, logger) }
+	return run, checkClientFiles(clientConfig, r.config.TokenPath != "")
 }
 
 func (r *agentRunner) runAgent(ctx context.Context, clientConfig *config.Client, logger *slog.Logger) error {

@@ -18,12 +18,16 @@ const filePollInterval = time.Second
 // session follows the credential file when another process, such as an external PKI, replaces it. The
 // context of action has no timeout: it ends with ctx, or at a new cluster ID, and action then runs again.
 func (i *invocation) runLongSession(ctx context.Context, action sessionAction) error {
-	file, err := config.LoadClient(i.configPath)
+	file, err := config.ResolveClient(ctx, i.configPath)
 	if err != nil {
 		return newConfigError(err)
 	}
-	hasStarted := false
+	hasStarted, isFirstCluster := false, true
 	return i.runForEachCluster(ctx, file, func(ctx context.Context) error {
+		if !isFirstCluster { // A restore may change the addresses in the file.
+			ctx = config.WithLoadedClient(ctx, nil)
+		}
+		isFirstCluster = false
 		for {
 			// This read precedes the session's, so no replacement is missed. runSession reports a failure.
 			content, _ := config.ReadFile(file.CredentialFile)

@@ -15,6 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/network/unixsocket"
 	"github.com/rivenmoor/heptad/internal/server/csi"
+	"github.com/rivenmoor/heptad/internal/server/reload"
 )
 
 func newCSIProviderCommand() *cobra.Command {
@@ -46,7 +47,11 @@ by the name of its socket, so a SecretProviderClass with "provider: heptad" need
 			return csi.Run(ctx, settings, listener, logger)
 		})
 	}
-	return newServerCommand(config.LoadCSIProvider, runProvider, command)
+	prepare := func(settings *config.CSIProvider, logger *slog.Logger) (reload.RunFunc, error) {
+		run := func(ctx context.Context) error { return runProvider(ctx, settings, logger) }
+		return run, checkClientFiles(&settings.Client, false)
+	}
+	return newServerCommand(config.LoadCSIProvider, prepare, command)
 }
 
 // openProviderSocket then drops root's privileges, unless userID is 0. The driver's socket directory belongs to root.

@@ -30,16 +30,29 @@ Run several rotators with the same file for availability. They coordinate throug
 		Example: "  heptad rotator --config rotator.toml",
 	}
 	command.AddCommand(newRotatorRotateCommand(), newRotatorStatusCommand())
-	return newServerCommand(config.LoadRotator, func(ctx context.Context, settings *config.Rotator, logger *slog.Logger) error {
-		reload.SetHandler(ctx, func(next *config.Rotator) error { // The client configuration may be what has changed.
-			_, err := config.LoadClient(next.ClientConfig)
-			return cmp.Or(err, reload.ErrRestartRequired)
-		})
-		call := &invocation{command: command, configPath: settings.ClientConfig, timeout: defaultTimeout, retriesFirstLogin: true}
+	prepare := func(settings *config.Rotator, logger *slog.Logger) (reload.RunFunc, error) {
+		return prepareRotator(command, settings, logger)
+	}
+	return newServerCommand(config.LoadRotator, prepare, command)
+}
+
+// prepareRotator keeps the parsed client configuration, because a refused reload leaves a changed file behind.
+func prepareRotator(command *cobra.Command, settings *config.Rotator, logger *slog.Logger) (reload.RunFunc, error) {
+	clientConfig, err := config.LoadClient(settings.ClientConfig)
+	if err != nil {
+		return nil, newConfigError(err)
+	}
+	return func(ctx context.Context) error {
+		// The client configuration may be what has changed.
+		reload.SetHandler(ctx, func(*config.Rotator) error { return reload.ErrRestartRequired })
+		call := &invocation{
+			command: command, configPath: settings.ClientConfig, timeout: defaultTimeout, retriesFirstLogin: true,
+		}
 		return rotator.Serve(settings, logger, func(run func(context.Context, *client.Session) error) error {
-			return call.runLongSession(ctx, func(ctx context.Context, session *client.Session, _ *invocation) error { return run(ctx, session) })
+			action := func(ctx context.Context, session *client.Session, _ *invocation) error { return run(ctx, session) }
+			return call.runLongSession(config.WithLoadedClient(ctx, clientConfig), action)
 		})
-	}, command)
+	}, checkClientFiles(clientConfig, true)
 }
 
 // newCredentialsCommand makes command run action on the credentials that its arguments name, or on all.

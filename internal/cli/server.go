@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"io"
 	"log/slog"
@@ -19,7 +18,7 @@ import (
 )
 
 func newReplicaCommand() *cobra.Command {
-	return newServerCommand(config.LoadReplica, replica.Run, &cobra.Command{
+	return newServerCommand(config.LoadReplica, replica.Prepare, &cobra.Command{
 		Use:   "replica",
 		Short: "Run one company's replica",
 		Long: `Run one company's replica until SIGINT or SIGTERM. Its issuer must be running. On a signal,
@@ -31,7 +30,7 @@ A replica whose data directory is empty or old catches up and installs fresh key
 }
 
 func newIssuerCommand() *cobra.Command {
-	return newServerCommand(config.LoadIssuer, issuer.Run, &cobra.Command{
+	return newServerCommand(config.LoadIssuer, issuer.Prepare, &cobra.Command{
 		Use:   "issuer",
 		Short: "Run one company's issuer",
 		Long: `Run one company's issuer until SIGINT or SIGTERM. It certifies the keys of the company's replica
@@ -42,7 +41,9 @@ and workloads, stores the replica's WAL position, and unwraps data keys.`,
 
 // newServerCommand makes command load a configuration file and run a server until SIGINT or SIGTERM.
 // SIGHUP reloads the file.
-func newServerCommand[Config any](loadConfig func(path string) (Config, error), runServer func(context.Context, Config, *slog.Logger) error, command *cobra.Command) *cobra.Command {
+func newServerCommand[Config any](
+	loadConfig func(path string) (Config, error), prepare reload.PrepareFunc[Config], command *cobra.Command,
+) *cobra.Command {
 	var configPath string
 	var logLevel slog.Level
 	addRequiredFlag(command, &configPath, "config", "configuration `FILE`, which SIGHUP reloads")
@@ -60,7 +61,9 @@ func newServerCommand[Config any](loadConfig func(path string) (Config, error), 
 		}
 		logger, stopLog := startServerLog(command, logLevel, *logFormat == "json")
 		defer stopLog()
-		server := reload.Server[Config]{LoadConfig: func() (Config, error) { return loadConfig(configPath) }, Run: runServer, Logger: logger}
+		server := reload.Server[Config]{
+			LoadConfig: func() (Config, error) { return loadConfig(configPath) }, Prepare: prepare, Logger: logger,
+		}
 		err = server.Serve(command.Context(), serverConfig, hangups)
 		if errors.Is(err, config.ErrInvalid) {
 			return newConfigError(err)

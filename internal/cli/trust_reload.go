@@ -11,6 +11,18 @@ import (
 
 var errClusterChanged = errors.New("the trust file names a new cluster ID")
 
+// checkClientFiles loads the trust file, and the credential file if usesCredential, so that a reload can be refused.
+func checkClientFiles(file *config.Client, usesCredential bool) error {
+	_, err := client.LoadTrust(file.TrustFile)
+	if err == nil && usesCredential && file.JWTFile == "" && file.OIDC == nil { // A login creates that file.
+		_, err = client.LoadCredential(file.CredentialFile)
+	}
+	if err != nil {
+		return newConfigError(err)
+	}
+	return nil
+}
+
 // runForEachCluster calls run, which loads the trust file. When that file names another cluster ID, as
 // after a restore, it cancels run's context and calls it again: connections, cursors and caches all belong
 // to one cluster ID. A client follows any other change of the member list by itself.

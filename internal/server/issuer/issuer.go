@@ -108,11 +108,25 @@ type service struct {
 }
 
 // Run serves until ctx ends, and then returns nil.
-func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err error) {
-	s, err := loadService(settings, logger)
+func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) error {
+	run, err := Prepare(settings, logger)
 	if err != nil {
 		return err
 	}
+	return run(ctx)
+}
+
+// Prepare is a reload.PrepareFunc. Its result keeps the decrypted keys, so running it again needs no key file or KMS.
+func Prepare(settings *config.Issuer, logger *slog.Logger) (reload.RunFunc, error) {
+	s, err := loadService(settings, logger)
+	if err != nil {
+		return nil, err
+	}
+	return s.run, nil
+}
+
+func (s *service) run(ctx context.Context) (err error) {
+	settings, logger := s.settings, s.logger
 	reload.SetHandler(ctx, s.reloadLoginRules)
 	credential, err := s.renewOwnCertificate(time.Now())
 	if err != nil {
@@ -138,7 +152,7 @@ func Run(ctx context.Context, settings *config.Issuer, logger *slog.Logger) (err
 	defer stopMonitoring()
 
 	pool := connpool.NewPool(connpool.Config{
-		ClusterID: s.clusterID, Members: s.members, OnMembersChange: s.saveMembers, Logger: logger,
+		ClusterID: s.clusterID, Members: s.getLatestMembers(), OnMembersChange: s.saveMembers, Logger: logger,
 		Addresses: settings.DialAddresses, GatewayAddresses: settings.GatewayAddress,
 	})
 	defer pool.Close()

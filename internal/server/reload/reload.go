@@ -1,5 +1,5 @@
 // Package reload applies a changed configuration to a running server. A server applies what it can through
-// a handler. For every other change it is stopped and run again within the same process.
+// a handler. For every other change its successor is prepared, and only then is it stopped.
 package reload
 
 import (
@@ -18,53 +18,72 @@ const startupPeriod = 30 * time.Second
 // ErrRestartRequired is a handler's result for a configuration that the running server cannot apply.
 var ErrRestartRequired = errors.New("the configuration change requires a restart")
 
+// RunFunc serves until ctx ends. If its successor fails to start, it is called again, and then keeps what its
+// handler has applied.
+type RunFunc func(ctx context.Context) error
+
+// PrepareFunc loads the files and keys that a configuration names, and must not modify it. It runs beside the
+// previous server, so it must not take a port or a lock.
+type PrepareFunc[Config any] func(Config, *slog.Logger) (RunFunc, error)
+
 // Server is a process's reloadable part.
 type Server[Config any] struct {
 	LoadConfig func() (Config, error)
-	// Run serves until its context ends. It must not modify the configuration.
-	Run    func(context.Context, Config, *slog.Logger) error
-	Logger *slog.Logger
+	Prepare    PrepareFunc[Config]
+	Logger     *slog.Logger
+}
+
+// instance is a prepared server. config includes the changes that its handler has applied.
+type instance[Config any] struct {
+	config Config
+	run    RunFunc
 }
 
 type handlerKey struct{}
 
 // SetHandler makes apply receive the configuration at every reload, even an unchanged one, because the files
 // that it names may have changed. apply returns nil if the configuration is now in effect, ErrRestartRequired,
-// or why it is refused. ctx derives from the context of Server.Run; with any other, SetHandler does nothing.
+// or why it is refused. ctx derives from the context of a RunFunc; with any other, SetHandler does nothing.
 func SetHandler[Config any](ctx context.Context, apply func(next Config) error) {
 	if handler, isPresent := ctx.Value(handlerKey{}).(*atomic.Pointer[func(Config) error]); isPresent {
 		handler.Store(&apply)
 	}
 }
 
-// Serve runs the server with current, and reloads at each of signals. If the server fails to start with a
+// Serve runs the server with initial, and reloads at each of signals. If the server fails to start with a
 // new configuration, it runs with the previous one again.
-func (s Server[Config]) Serve(ctx context.Context, current Config, signals <-chan os.Signal) error {
-	var fallback *Config
+func (s Server[Config]) Serve(ctx context.Context, initial Config, signals <-chan os.Signal) error {
+	run, err := s.Prepare(initial, s.Logger)
+	if err != nil {
+		return err
+	}
+	current := &instance[Config]{config: initial, run: run}
+	var fallback *instance[Config]
 	for {
 		startTime := time.Now()
-		next, err := s.runUntilRestart(ctx, &current, signals)
+		next, err := s.runUntilRestart(ctx, current, signals)
 		switch {
 		case ctx.Err() != nil:
 			return err
 		case next != nil && err == nil:
 			s.Logger.Info("restarting with the changed configuration")
-			fallback, current = new(current), *next
+			fallback, current = current, next
 		case err != nil && fallback != nil && time.Since(startTime) < startupPeriod:
 			s.logRefusal(err)
-			fallback, current = nil, *fallback
+			fallback, current = nil, fallback
 		default:
 			return err
 		}
 	}
 }
 
-// runUntilRestart returns the result of Run, and the configuration for which it was stopped, if any.
-// It stores each configuration that a handler applies in current.
-func (s Server[Config]) runUntilRestart(ctx context.Context, current *Config, signals <-chan os.Signal) (*Config, error) {
+// runUntilRestart returns the result of current.run, and the successor for which it was stopped, if any.
+func (s Server[Config]) runUntilRestart(
+	ctx context.Context, current *instance[Config], signals <-chan os.Signal,
+) (*instance[Config], error) {
 	var handler atomic.Pointer[func(Config) error]
 	handler.Store(new(func(next Config) error {
-		if reflect.DeepEqual(next, *current) {
+		if reflect.DeepEqual(next, current.config) {
 			return nil
 		}
 		return ErrRestartRequired
@@ -72,7 +91,7 @@ func (s Server[Config]) runUntilRestart(ctx context.Context, current *Config, si
 	ctx, stop := context.WithCancel(context.WithValue(ctx, handlerKey{}, &handler))
 	defer stop()
 	result := make(chan error, 1)
-	go func(initial Config) { result <- s.Run(ctx, initial, s.Logger) }(*current)
+	go func() { result <- current.run(ctx) }()
 	for {
 		select {
 		case err := <-result:
@@ -83,16 +102,19 @@ func (s Server[Config]) runUntilRestart(ctx context.Context, current *Config, si
 		if err == nil {
 			err = (*handler.Load())(next)
 		}
-		switch {
-		case err == nil:
-			*current = next
-			s.Logger.Info("reloaded the configuration")
-		case errors.Is(err, ErrRestartRequired):
-			stop()
-			return &next, <-result
-		default:
-			s.logRefusal(err)
+		if errors.Is(err, ErrRestartRequired) {
+			var run RunFunc
+			if run, err = s.Prepare(next, s.Logger); err == nil {
+				stop()
+				return &instance[Config]{config: next, run: run}, <-result
+			}
 		}
+		if err != nil {
+			s.logRefusal(err)
+			continue
+		}
+		current.config = next
+		s.Logger.Info("reloaded the configuration")
 	}
 }
 

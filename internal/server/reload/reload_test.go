@@ -20,6 +20,7 @@ var errTest = errors.New("test error")
 // fixture is a server whose configuration is a string. It records each start and each applied configuration.
 type fixture struct {
 	fileContent string
+	prepareErr  error
 	events      []string
 	signals     chan os.Signal
 	failures    chan error
@@ -32,27 +33,38 @@ func startFixture(t *testing.T, hasHandler bool) *fixture {
 	server.LoadConfig = func() (string, error) {
 		return f.fileContent, map[string]error{"invalid": errTest}[f.fileContent]
 	}
-	server.Run = func(ctx context.Context, config string, _ *slog.Logger) error {
-		f.events = append(f.events, "start "+config)
-		if config == "unusable" {
-			return errTest
+	server.Prepare = func(config string, _ *slog.Logger) (reload.RunFunc, error) {
+		if f.prepareErr != nil {
+			return nil, f.prepareErr
 		}
-		if hasHandler {
-			reload.SetHandler(ctx, func(next string) error {
-				f.events = append(f.events, "apply "+next)
-				return map[string]error{"refused": errTest, "unusable": reload.ErrRestartRequired}[next]
-			})
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-f.failures:
-			return err
-		}
+		return func(ctx context.Context) error { return f.runServer(ctx, &config, hasHandler) }, nil
 	}
 	go func() { f.result <- server.Serve(t.Context(), "first", f.signals) }()
 	synctest.Wait()
 	return f
+}
+
+func (f *fixture) runServer(ctx context.Context, config *string, hasHandler bool) error {
+	f.events = append(f.events, "start "+*config)
+	if *config == "unusable" {
+		return errTest
+	}
+	if hasHandler {
+		reload.SetHandler(ctx, func(next string) error {
+			f.events = append(f.events, "apply "+next)
+			err := map[string]error{"refused": errTest, "unusable": reload.ErrRestartRequired}[next]
+			if err == nil {
+				*config = next
+			}
+			return err
+		})
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-f.failures:
+		return err
+	}
 }
 
 func (f *fixture) reloadEach(contents ...string) {
@@ -80,6 +92,18 @@ func TestFailedRestartReturnsToTheLastAppliedConfiguration(t *testing.T) {
 		}, f.events)
 		f.failures <- errTest
 		require.ErrorIs(t, <-f.result, errTest, "a fallback has no fallback")
+	})
+}
+
+func TestServerKeepsRunningUnlessItsSuccessorIsPrepared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, false)
+		f.prepareErr = errTest
+		f.reloadEach("second")
+		require.Equal(t, []string{"start first"}, f.events)
+		f.prepareErr = nil
+		f.reloadEach("second")
+		require.Equal(t, []string{"start first", "start second"}, f.events)
 	})
 }
 

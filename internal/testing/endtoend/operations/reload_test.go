@@ -3,6 +3,8 @@ package operations_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -15,6 +17,25 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 )
 
+// sendHangup waits until the process has logged expectedMessages in this order.
+func sendHangup(t *testing.T, processID int, logPath string, expectedMessages ...string) {
+	previousLog, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(processID, syscall.SIGHUP))
+	waitForLog(t, logPath, len(previousLog), expectedMessages...)
+}
+
+func waitForLog(t *testing.T, logPath string, offset int, expectedMessages ...string) {
+	pattern := regexp.MustCompile("(?s)" + strings.Join(expectedMessages, ".*"))
+	endtoend.WaitUntil(t, func() error {
+		log, err := os.ReadFile(logPath)
+		if err == nil && !pattern.Match(log[offset:]) {
+			return fmt.Errorf("%s lacks %q: %s", logPath, expectedMessages, log[offset:])
+		}
+		return err
+	})
+}
+
 func TestHangupReloadsEachServerAndKeepsItRunningAfterAnError(t *testing.T) {
 	cluster := endtoend.StartCluster(t, endtoend.Options{GatewayCount: 1})
 	company := cluster.Companies[0]
@@ -23,23 +44,76 @@ func TestHangupReloadsEachServerAndKeepsItRunningAfterAnError(t *testing.T) {
 		original, err := os.ReadFile(configPath)
 		require.NoError(t, err)
 		reloadAndWait := func(content string, expectedMessages ...string) {
-			previousLog, err := os.ReadFile(process.LogPath)
-			require.NoError(t, err)
 			require.NoError(t, config.WriteFile(configPath, []byte(content), config.PublicFileMode))
-			require.NoError(t, syscall.Kill(process.GetPID(), syscall.SIGHUP))
-			pattern := regexp.MustCompile("(?s)" + strings.Join(expectedMessages, ".*"))
-			endtoend.WaitUntil(t, func() error {
-				log, err := os.ReadFile(process.LogPath)
-				if err == nil && !pattern.Match(log[len(previousLog):]) {
-					return fmt.Errorf("the log of %s lacks %q: %s", process.Name, expectedMessages, log[len(previousLog):])
-				}
-				return err
-			})
+			sendHangup(t, process.GetPID(), process.LogPath, expectedMessages...)
 		}
 		reloadAndWait("unknown_field = 1", "cannot reload", "unknown field")
-		reloadAndWait(string(original)+"\n[dial_addresses]\nabsent = '127.0.0.1:1'\n", "restarting", "not in the member list", "is listening")
+		reloadAndWait(string(original)+"\n[dial_addresses]\nabsent = '127.0.0.1:1'\n",
+			"cannot reload", "not in the member list")
+		addressPattern := regexp.MustCompile(`(?m)^((?:client_)?listen_address) = .*`)
+		withUsedAddress := addressPattern.ReplaceAllString(string(original), "$1 = '"+cluster.Companies[1].IssuerAddress+"'")
+		reloadAndWait(withUsedAddress, "restarting", "cannot reload", "address already in use", "is listening")
 		reloadAndWait(string(original), "reloaded the configuration")
 		cluster.WaitUntilServing(0)
 		cluster.RequireCommand(0, "kv", "put", "org1/default/reloaded", process.Name)
 	}
+}
+
+func TestReloadWithUnusableFilesEndsNoServer(t *testing.T) {
+	t.Parallel()
+	cluster := endtoend.StartCluster(t, endtoend.Options{GatewayCount: 1})
+	company := cluster.Companies[0]
+	t.Run("missing key", func(t *testing.T) {
+		keyFieldPattern := regexp.MustCompile(`(?m)^(?:authority|enrollment_credential|credential)_file = ["'](.*)["']`)
+		for _, process := range []*devcluster.Process{company.Replica, company.Issuer, company.Gateways[0]} {
+			original, err := os.ReadFile(process.ConfigPath)
+			require.NoError(t, err)
+			keyPath := string(keyFieldPattern.FindSubmatch(original)[1])
+			if !filepath.IsAbs(keyPath) {
+				keyPath = filepath.Join(filepath.Dir(process.ConfigPath), keyPath)
+			}
+			require.NoError(t, os.Rename(keyPath, keyPath+".moved"))
+			changed := string(original) + "\n[dial_addresses]\norg7 = '127.0.0.1:1'\n"
+			require.NoError(t, config.WriteFile(process.ConfigPath, []byte(changed), config.PublicFileMode))
+			sendHangup(t, process.GetPID(), process.LogPath, "cannot reload", filepath.Base(keyPath))
+			require.NoError(t, config.WriteFile(process.ConfigPath, original, config.PublicFileMode))
+			sendHangup(t, process.GetPID(), process.LogPath, "reloaded the configuration")
+			require.NoError(t, os.Rename(keyPath+".moved", keyPath))
+		}
+	})
+	t.Run("rotator", func(t *testing.T) {
+		directory := t.TempDir()
+		writeFile := func(name, format string, arguments ...any) string {
+			path := filepath.Join(directory, name)
+			require.NoError(t, config.WriteFile(path, fmt.Appendf(nil, format, arguments...), config.PublicFileMode))
+			return path
+		}
+		selectCredential := func(path string) {
+			writeFile("client.toml", "trust_file = %q\ncredential_file = %q\nissuer_address = %q\n",
+				company.TrustPath, path, company.IssuerAddress)
+		}
+		selectCredential(company.OperatorPath)
+		configPath := writeFile("rotator.toml", `client_config = "client.toml"
+state_prefix = "org1/default/state"
+[[rotation]]
+key = "org1/default/password"
+engine = "command"
+command = ["true"]
+usernames = ["a", "b"]
+period = "24h"
+`)
+		log, err := os.Create(filepath.Join(directory, "rotator.log"))
+		require.NoError(t, err)
+		defer log.Close()
+		rotator := exec.CommandContext(t.Context(), "heptad", "rotator", "--config", configPath)
+		rotator.Stderr = log
+		require.NoError(t, rotator.Start())
+		t.Cleanup(func() { _ = rotator.Wait() }) // The context has killed it.
+		waitForLog(t, log.Name(), 0, "rotator is running")
+
+		selectCredential(filepath.Join(directory, "missing.pem"))
+		sendHangup(t, rotator.Process.Pid, log.Name(), "cannot reload", "missing.pem")
+		selectCredential(cluster.Companies[1].OperatorPath) // Only the cluster refuses this one.
+		sendHangup(t, rotator.Process.Pid, log.Name(), "restarting", "cannot reload", "rotator is running")
+	})
 }
