@@ -69,6 +69,8 @@ type service struct {
 	wrappingKeyErr atomic.Pointer[error]
 	// isRevoked is set if the cluster has answered that it does not admit this issuer, although its company votes.
 	isRevoked atomic.Bool
+	// isRootReplaced is set once a later member list has another root for the company than members.
+	isRootReplaced atomic.Bool
 	// answeredReadCount counts the reads for callers that the cluster has answered.
 	answeredReadCount atomic.Uint64
 	// isStarting is set until the first check of the wrapping key has ended.

@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -10,6 +11,9 @@ import (
 )
 
 const memberPollInterval = 5 * time.Minute
+
+var errReplacedRoot = errors.New(
+	"the root of this company was replaced; install the credentials under the new root and restart the issuer")
 
 // pollMembers pings the replicas, which answer with any later member list (R7). Without it an idle
 // issuer could miss so many changes that it knows too few members to follow them.
@@ -26,7 +30,8 @@ func pollMembers(ctx context.Context, session *connpool.Session) {
 
 func (s *service) saveMembers(members *membership.MemberList) error {
 	if members.GetRootFingerprint(s.member) != s.members.GetRootFingerprint(s.member) {
-		s.logger.Warn("the root of this company was replaced; install the credentials under the new root and restart the issuer")
+		s.isRootReplaced.Store(true)
+		s.logger.Warn(errReplacedRoot.Error())
 	}
 	if s.settings.TrustFile == "" {
 		return nil

@@ -68,6 +68,9 @@ func (s *service) buildMonitoredProcess() monitoring.Process {
 			if time.Now().After(s.longLivedNotAfter) {
 				return errors.New("the certificate in authority_file or enrollment_certificate_file has expired")
 			}
+			if s.isRootReplaced.Load() {
+				return errReplacedRoot
+			}
 			if s.isRevoked.Load() {
 				return errRevokedIssuer
 			}
