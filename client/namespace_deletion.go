@@ -36,13 +36,14 @@ func (s *Session) DeleteNamespaceWithTimeout(
 	case scope == name.Company+"/"+operation.DefaultNamespace:
 		return WriteResult{}, fmt.Errorf("%s: %w: a company's default namespace cannot be deleted", scope, ErrInvalid)
 	case !isInnerScope(scope) && !s.isOwnerOperator(scope):
-		return WriteResult{}, fmt.Errorf("%s: %w: only an operator of %s can delete it", scope, ErrDenied, name.Company)
+		err := fmt.Errorf("%s: %w: only an operator of %s can delete it", scope, ErrDenied, name.Company)
+		return WriteResult{}, s.recordDenial(ctx, err, scope, buildScopeDeletion(scope))
 	}
 	listContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
 	defer cancel()
 	operations, err := s.buildDeletionSteps(listContext, scope)
 	if err != nil {
-		return WriteResult{}, err
+		return WriteResult{}, s.recordDenial(ctx, err, scope, buildScopeDeletion(scope))
 	}
 	return runWrites(ctx, func(ctx context.Context) (WriteResult, error) {
 		// The last transaction is never split, so a refusal of the deletion keeps as much as possible.

@@ -32,13 +32,13 @@ func (s *Session) writeAccessChange(ctx context.Context, namespace string, batch
 	changeContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
 	defer cancel()
 	record, err := s.readNamespace(changeContext, namespace)
+	if err == nil {
+		err = s.requirePermission(changeContext, namespace, PermissionAdmin, "grant access")
+	}
 	if err != nil {
-		return WriteResult{}, err
+		return WriteResult{}, s.recordDenial(changeContext, err, namespace, operations...)
 	}
 	openings := prepareOpenings(record)
-	if err := s.requirePermission(changeContext, namespace, PermissionAdmin, "grant access"); err != nil {
-		return WriteResult{}, err
-	}
 	if err := s.checkOpenings(changeContext, namespace, record, openings); err != nil {
 		return WriteResult{}, err
 	}

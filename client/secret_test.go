@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestKeyLifecycle(t *testing.T) {
@@ -148,7 +149,15 @@ func TestS3OnlyOwnersOperatorSendsWraps(t *testing.T) {
 	c.requireWritten(owner.Grant(c.ctx, "org1/default", client.Grant{Grantee: grantee.GetID(), Permission: client.PermissionReadWrite}))
 	_, err := grantee.Grant(c.ctx, "org1/default", client.Grant{Grantee: "spiffe://org3.example/", Permission: client.PermissionRead})
 	require.ErrorIs(t, err, client.ErrDenied)
-	require.Zero(t, grantee.GetClient().GetStatistics().WriteCount)
+	require.EqualValues(t, 1, grantee.GetClient().GetStatistics().WriteCount, "the dry run that records the denial")
+	requests, transaction := c.ListExecutedRequests(), &wire.Transaction{}
+	require.NoError(t, transaction.UnmarshalVT(requests[len(requests)-1].Body.Transaction))
+	require.Len(t, transaction.Operations, 2)
+	expected := &wire.SetGrant{
+		Namespace: "org1/default", Grant: &wire.Grant{Principal: "spiffe://org3.example/", CanRead: true},
+	}
+	require.Equal(t, wire.Encode(expected), wire.Encode(transaction.Operations[0].GetSetGrant()), "no wraps")
+	require.NotNil(t, transaction.Operations[1].GetCondition())
 }
 
 func TestS4WriterNeverSendsCiphertextUnderStaleKey(t *testing.T) {
