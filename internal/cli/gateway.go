@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
 	"path/filepath"
 	"time"
 
@@ -12,17 +10,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/gateway"
-	"github.com/rivenmoor/heptad/internal/server/reload"
 )
 
-func prepareGateway(settings *config.Gateway, logger *slog.Logger) (reload.RunFunc, error) {
-	run := func(ctx context.Context) error { return gateway.Run(ctx, settings, logger) }
-	files := &config.Client{TrustFile: settings.TrustFile, CredentialFile: settings.CredentialFile}
-	return run, checkClientFiles(files, true)
-}
-
 func newGatewayCommand() *cobra.Command {
-	return newServerCommand(config.LoadGateway, prepareGateway, &cobra.Command{
+	return newServerCommand(config.LoadGateway, gateway.Prepare, &cobra.Command{
 		Use:   "gateway",
 		Short: "Run one of a company's gateways",
 		Long: `Run a gateway until SIGINT or SIGTERM. It merges the traffic of many hosts into one link to each

@@ -10,13 +10,14 @@ Every server had the fault: a missing key file and any changed field also ended 
 | Server | Loaded before the stop | Kept for the fallback |
 |---|---|---|
 | Issuer | All files; the keys are decrypted | All, with the login rules that were applied since |
+| Gateway | Trust and credential | Their last valid content |
 | Rotator | `client.toml`, trust and credential | The parsed `client.toml` |
-| Replica, gateway, agent, CSI provider | Trust and credential, and a replica's genesis | The parsed configuration |
+| Replica, agent, CSI provider | Trust and credential, and a replica's genesis | The parsed configuration |
 
 **Tests.** `TestReloadWithUnusableFilesEndsNoServer`, `TestServerKeepsRunningUnlessItsSuccessorIsPrepared` and `TestPreparedIssuerRunsAgainWithoutItsKeyFiles`.
 The earlier end-to-end test reached the fallback through an unknown company, which is now refused sooner. It reaches it through an address in use.
 
 **Not built.** The last two rows read their trust and credential again, because renewals replace those files. Such a server still exits if the new configuration loads, then fails,
-and the files that only the previous one names were deleted. A gateway also exits if its credential file parses but is not valid.
+and the files that only the previous one names were deleted.
 
 **Cost.** Two issuers' keys are in memory after a reload. While the KMS is down, an issuer accepts only changes of its login rules.

@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
+	"github.com/rivenmoor/heptad/internal/server/reload"
 )
 
 const (
@@ -44,17 +45,26 @@ type server struct {
 	handshakeDurations                   prometheus.Histogram
 }
 
-// Run serves until ctx ends, and then returns nil.
-func Run(ctx context.Context, settings *config.Gateway, logger *slog.Logger) error {
-	return RunWith(ctx, settings, logger, nil)
-}
-
-// RunWith is Run with gatewaynet.GatewayConfig.WrapSink.
+// RunWith serves with gatewaynet.GatewayConfig.WrapSink until ctx ends, and then returns nil.
 func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrapSink func(channel.Sink) channel.Sink) error {
 	files, err := loadFileSet(settings, logger)
 	if err != nil {
 		return err
 	}
+	return serveFiles(ctx, files, wrapSink)
+}
+
+// Prepare is a reload.PrepareFunc. Its result keeps the last valid content of the trust and credential files.
+func Prepare(settings *config.Gateway, logger *slog.Logger) (reload.RunFunc, error) {
+	files, err := loadFileSet(settings, logger)
+	if err != nil {
+		return nil, err
+	}
+	return func(ctx context.Context) error { return serveFiles(ctx, files, nil) }, nil
+}
+
+func serveFiles(ctx context.Context, files *fileSet, wrapSink func(channel.Sink) channel.Sink) error {
+	settings, logger := files.settings, files.logger
 	s := &server{
 		files: files, logger: logger, handshakeDurations: newHandshakeDurations(),
 		network: gatewaynet.NewGateway(gatewaynet.GatewayConfig{
