@@ -53,12 +53,18 @@ func (d *drill) persistDivergedState(member int, sequence uint64) {
 		chain = slices.Insert(chain, 0, blocks[chain[0].Parent])
 	}
 	for _, block := range chain {
-		_, err := machine.Execute(block)
+		execution, err := machine.Execute(block)
 		require.NoError(t, err)
+		checkpoint := execution.Checkpoint // The first block of each interval of log time is one.
+		if checkpoint == nil && block.Sequence == sequence {
+			checkpoint = machine.GetDatabase().Freeze()
+		}
+		if checkpoint != nil {
+			snapshot, err := checkpoint.Persist()
+			require.NoError(t, err)
+			snapshot.Release()
+		}
 	}
-	snapshot, err := machine.GetDatabase().Freeze().Persist()
-	require.NoError(t, err)
-	snapshot.Release()
 	machine.GetDatabase().Close()
 	require.NoError(t, errors.Join(wal.Close(), store.Close(), directory.Close()))
 }
