@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// checkpointInterval is the longest log time between two checkpoints.
+const checkpointInterval = 2 * time.Minute
 
 // persistDivergedState gives a stopped replica a checkpoint that lacks the writes of the block at sequence,
 // as the first release did when its wall clock changed an outcome.
@@ -72,8 +76,14 @@ func (d *drill) persistDivergedState(member int, sequence uint64) {
 // divergeReplicas saves value and makes divergedMembers lose it. It returns, with every replica stopped, once
 // stoppedCount replicas have exited at the next checkpoint.
 func (d *drill) divergeReplicas(value string, stoppedCount int, divergedMembers ...int) {
-	t := d.t
-	sequence := endtoend.PutValue(t, d.OpenSession(0), versionedKey, []byte(value)).Receipt.Sequence
+	t, writer := d.t, d.OpenSession(0)
+	// If the put were the first block of an interval, every replica would have its checkpoint, and stop at its start.
+	var sequence uint64
+	for intervalStart := (time.Time{}); !intervalStart.Equal(time.Now().Truncate(checkpointInterval)); {
+		intervalStart = time.Now().Truncate(checkpointInterval)
+		endtoend.PutValue(t, writer, versionedKey+"-earlier", nil)
+		sequence = endtoend.PutValue(t, writer, versionedKey, []byte(value)).Receipt.Sequence
+	}
 	d.WaitUntilExecuted(sequence, endtoend.AllMembers...)
 	d.KillReplicas(endtoend.AllMembers...)
 	for _, member := range divergedMembers {
