@@ -69,6 +69,11 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 	if options.IsDryRun {
 		return nil
 	}
+	if c.findOwnApproval(genesis.Restore).GetStatement().GetIsConfirmation() {
+		if err := c.saveConfirmedWithdrawals(genesis.ClusterID, 0, nil); err != nil { // For hasConfirmedSince.
+			return err
+		}
+	}
 	if err := provisioning.RemoveRestoreFiles(c.directory); err != nil {
 		return err
 	}

@@ -120,7 +120,7 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 	if err != nil {
 		return nil, err
 	}
-	if err := c.saveConfirmedWithdrawals(plan.Digest, 0, journaled); err != nil {
+	if err := c.saveConfirmedWithdrawals(computeApprovalID(approval.Body), 0, journaled); err != nil {
 		return nil, err
 	}
 	if err := config.WriteFile(options.OutputPath, encoded, config.PublicFileMode); err != nil {

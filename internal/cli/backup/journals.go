@@ -65,8 +65,11 @@ func (c *Company) readJournals(
 func (c *Company) loadLocalEntries(
 	plan *membership.RestorePlan, clusterID wire.Digest, directory string, isOwnIssuer bool,
 ) ([]*wire.JournalEntry, error) {
-	if clusterID != plan.PreviousID && clusterID != c.genesis.ClusterID {
-		return nil, nil // Unlike a journal, these stay after the restore that has used them.
+	// Unlike a journal, these stay after their use. Each switch of the cluster uses those in the company's directory,
+	// but only a confirmation is certain to have had another client's.
+	isUsed := clusterID != plan.PreviousID && clusterID != c.genesis.ClusterID
+	if isUsed && (isOwnIssuer || c.hasConfirmedSince(plan, clusterID)) {
+		return nil, nil
 	}
 	var confirmed []*wire.JournalEntry
 	var confirmedErr error

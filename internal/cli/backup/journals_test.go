@@ -22,6 +22,24 @@ func TestRestoreKeepsWithdrawalThatOnlyAnotherClientHasSaved(t *testing.T) {
 	restore.inspectRestoredState(func(machine *state.Machine) { c.requireOnlyHold(machine, stalePrincipal) })
 }
 
+// org5 misses the first of two restores, which org1 confirms by its approval.
+func TestClientDirectoryIsReadForEachClusterSinceLastConfirmation(t *testing.T) {
+	c := newTestCluster(t)
+	directory, ownRevocation := t.TempDir(), newRevocation("spiffe://org5.example/revoked")
+	ownRevocation.Company = "org5"
+	entry := &wire.JournalEntry{Changes: []*wire.TrustChange{ownRevocation}, Sequence: 2}
+	require.NoError(t, config.SaveWithdrawals(config.BuildUnjournaledPath(directory, c.genesis.ClusterID), "entry", entry))
+	second := c.planEarlierSource(nil, nil).approveByMembers(quorumMembers...).restoreAgain()
+	require.NoError(t, second.applyRestore(lastMember, ApplyOptions{}))
+
+	changes, _, err := c.loadCompany(lastMember).readJournals(second.plan, nil, []string{directory})
+	require.NoError(t, err)
+	require.Len(t, changes, 1)
+	require.Equal(t, ownRevocation.Principal, changes[0].Principal)
+	_, _, err = c.loadCompany(0).readJournals(second.plan, nil, []string{directory})
+	require.ErrorContains(t, err, "holds no journal")
+}
+
 // The revocation has reached neither the issuer, which has not started again, nor a directory that the approver has.
 func TestJournalThatMissedRevocationIsNotComplete(t *testing.T) {
 	c := newTestCluster(t)

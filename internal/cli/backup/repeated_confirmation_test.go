@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,4 +75,24 @@ func TestConfirmationSendsEachJournaledWithdrawalOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, confirmed, 1)
 	require.Equal(t, forgotten, confirmed[0].Principal)
+}
+
+func TestConfirmationSendsJournalOfUnusedApproval(t *testing.T) {
+	c := newTestCluster(t)
+	directory := t.TempDir()
+	entry := &wire.JournalEntry{Changes: []*wire.TrustChange{newRevocation(stalePrincipal)}, Sequence: 2}
+	require.NoError(t, issuer.NewJournal(directory, c.genesis.ClusterID).AppendEntry(entry))
+	options := StatementOptions{JournalDirectories: []string{directory}}
+	planned := c.planEarlierSource(nil, nil).approveByMembers(quorumMembers...)
+	require.NoError(t, planned.approvePlan(0, ApprovalOptions{StatementOptions: options}))
+	planned.approvals = planned.approvals[:len(quorumMembers)]
+	require.NoError(t, os.Remove(provisioning.BuildRestoreApprovalPath(c.loadCompany(0).directory, planned.plan)))
+	require.NoError(t, planned.applyRestore(0, ApplyOptions{SourcePath: planned.source.GetPath()}))
+
+	confirmer, err := c.loadCompany(0).NewConfirmer(c.getPath(0, provisioning.RootFile), c.now)
+	require.NoError(t, err)
+	cluster := &recordingCluster{}
+	_, err = confirmer.ConfirmTrust(t.Context(), cluster, ConfirmOptions{StatementOptions: options})
+	require.NoError(t, err)
+	require.Equal(t, []string{stalePrincipal}, cluster.principals)
 }
