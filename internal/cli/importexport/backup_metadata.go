@@ -51,12 +51,15 @@ type metadataMerge struct {
 	update    client.MetadataUpdate
 	isChanged bool
 	byteCount int
-	// omittedNames are the settings and entries that have another value now, or for which the key has no room.
+	// mayHaveResets is set if the key has changed since its creation. An update may then have set a default or removed
+	// an entry, which leaves no record.
+	mayHaveResets bool
+	// omittedNames are the settings and entries that may have been set since, or for which the key has no room.
 	omittedNames []string
 }
 
 func mergeMetadata(current *client.KeyMetadata, record *wire.KeyRecord) *metadataMerge {
-	merge := &metadataMerge{}
+	merge := &metadataMerge{mayHaveResets: !current.UpdatedAt.Equal(current.CreatedAt)}
 	merge.update = client.MetadataUpdate{
 		MaxVersions: mergeSetting(merge, "max_versions", current.MaxVersions, record.MaxVersions),
 		CASRequired: mergeSetting(merge, "cas_required", current.CASRequired, record.CasRequired),
@@ -68,7 +71,7 @@ func mergeMetadata(current *client.KeyMetadata, record *wire.KeyRecord) *metadat
 		value, isPresent := current.CustomMetadata[entry.Name]
 		hasRoom := len(current.CustomMetadata)+len(merge.update.SetCustomMetadata) < wire.MaxMetadataEntryCount
 		switch {
-		case !isPresent && hasRoom:
+		case !isPresent && hasRoom && !merge.mayHaveResets:
 			merge.update.SetCustomMetadata[entry.Name], merge.isChanged = entry.Value, true
 			merge.byteCount += entry.SizeVT() + entryFramingBytes
 		case !isPresent || value != entry.Value:
@@ -84,7 +87,7 @@ func mergeSetting[Value comparable](merge *metadataMerge, name string, current, 
 	switch {
 	case stored == unset || stored == current:
 		return nil
-	case current != unset:
+	case current != unset || merge.mayHaveResets:
 		merge.omittedNames = append(merge.omittedNames, name)
 		return nil
 	}

@@ -122,6 +122,19 @@ func (f *fixture) testRestoreOfRecreatedKeyKeepsMetadata(t *testing.T) {
 		"configured": {uint32(5), true, time.Hour, map[string]string{"owner": "bob", "team": "pay"}},
 		"unpurged":   {uint32(100), false, time.Hour, map[string]string(nil)},
 	}, actual)
+
+	f.commitOperations(t, client.NewUpdateMetadata(prefix+"same", client.MetadataUpdate{
+		DeleteVersionAfter: new(time.Duration(0)), RemoveCustomMetadata: []string{"team"},
+	}))
+	for _, summary := range []string{"0 updated, 4 unchanged", "1 updated, 3 unchanged"} {
+		output := f.requireStatus(t, 0, "kv", "restore", prefix, "--from-backup", backupPath)
+		require.Contains(t, output, summary)
+		require.Regexp(t, prefix+`same: .* delete_version_after, custom metadata "team"\n`, output)
+		metadata := f.getMetadata(t, prefix+"same")
+		require.Zero(t, metadata.DeleteVersionAfter)
+		require.Equal(t, map[string]string{"owner": "ann"}, metadata.CustomMetadata)
+		f.commitOperations(t, client.NewPut(prefix+"same", []byte("other")).WithExpectedVersion(metadata.CurrentVersion))
+	}
 }
 
 func (f *fixture) testRollbackToPrintedTime(t *testing.T) {
