@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // erasureCheckingFS fails t if a file is unlinked while it holds seed. If hasBadSectors is set, it refuses writes of
@@ -139,4 +140,15 @@ func TestFailedDirectorySyncOfErasureIsFatal(t *testing.T) {
 		return disktest.IsSync(operation) && strings.HasSuffix(operation.Path, keyDirectoryName)
 	}, 0, syscall.EIO)
 	require.ErrorIs(t, directory.EraseSigningKey(key.PrivateKey[ed25519.SeedSize:]), diskfile.ErrFatal)
+}
+
+func TestStartOutlastsDamagedInodesOfBothKeyCopies(t *testing.T) {
+	disk, key := vfs.NewMem(), buildSigningKey(1)
+	directory := openDirectory(t, disk)
+	require.NoError(t, directory.SaveSigningKey(key))
+	require.NoError(t, directory.Close())
+	path := directory.getKeyPath(key.PrivateKey[ed25519.SeedSize:])
+	_, err := openDirectory(t, disktest.DamageInode(disktest.DamageInode(disk, path), path+mirrorSuffix)).LoadSigningKeys()
+	require.NotErrorIs(t, err, diskfile.ErrCorrupt, "expected the data to stay for fsck")
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
 }
