@@ -235,6 +235,34 @@ with --revoke. If that journal is complete, the approval also confirms the compa
 	})
 }
 
+// loadRestoredGenesis reads genesisPath, or builds the same record from a plan and its approvals.
+func loadRestoredGenesis(genesisPath, planPath string, approvalPaths []string) (*membership.Genesis, error) {
+	if genesisPath != "" && planPath == "" && len(approvalPaths) == 0 {
+		genesis, err := config.LoadGenesis(genesisPath)
+		if err == nil && genesis.Restore == nil {
+			return nil, newUsageError("--genesis: %s is not the genesis file of a restored cluster", genesisPath)
+		}
+		return genesis, err
+	}
+	if genesisPath != "" || planPath == "" || len(approvalPaths) == 0 {
+		return nil, newUsageError("expected either --plan and at least one APPROVAL_FILE, or --genesis")
+	}
+	plan, err := config.LoadFile(planPath, membership.DecodeRestorePlan)
+	if err != nil {
+		return nil, err
+	}
+	approvals := make([][]byte, len(approvalPaths))
+	for index, path := range approvalPaths {
+		if approvals[index], err = config.ReadBoundedFile(path, membership.MaxApprovalBytes); err != nil {
+			return nil, err
+		}
+		if _, _, err := plan.VerifyApproval(approvals[index]); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return membership.BuildRestoredGenesis(plan, approvals)
+}
+
 func newApplyRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply APPROVAL_FILE...",
@@ -243,32 +271,22 @@ func newApplyRestoreCommand() *cobra.Command {
 files. Every company must pass the same approvals: compare the cluster ID that this prints. A company that
 has not approved may omit --source, and its replica then fetches a snapshot. The previous data is renamed.`,
 		Example: "  heptad restore apply --dir org1 --plan plan.bin --source monday.backup approvals/*.approval",
-		Args:    cobra.MinimumNArgs(1),
+		Args:    cobra.ArbitraryArgs,
 	}
-	var planPath string
-	addRequiredFlag(command, &planPath, "plan", planUsage)
+	var planPath, genesisPath string
+	command.Flags().StringVar(&planPath, "plan", "", planUsage)
+	command.Flags().StringVar(&genesisPath, "genesis", "",
+		"the restored cluster's genesis `FILE`, in place of --plan and the approvals")
 	var options backup.ApplyOptions
 	command.Flags().StringVar(&options.SourcePath, "source", "", sourceUsage)
 	addDiskFlags(command, &options.DiskOptions)
 	command.Flags().BoolVar(&options.IsDryRun, "dry-run", false, "make every check and print the result, but replace nothing")
 	return newCompanyDirectoryCommand(command, func(call *invocation, company *backup.Company) error {
-		plan, err := config.LoadFile(planPath, membership.DecodeRestorePlan)
+		genesis, err := loadRestoredGenesis(genesisPath, planPath, call.arguments)
 		if err != nil {
 			return err
 		}
-		approvals := make([][]byte, len(call.arguments))
-		for index, path := range call.arguments {
-			if approvals[index], err = config.ReadBoundedFile(path, membership.MaxApprovalBytes); err != nil {
-				return err
-			}
-			if _, _, err := plan.VerifyApproval(approvals[index]); err != nil {
-				return fmt.Errorf("%s: %w", path, err)
-			}
-		}
-		genesis, err := membership.BuildRestoredGenesis(plan, approvals)
-		if err != nil {
-			return err
-		}
+		plan := genesis.Restore.Plan
 		if err := company.Apply(command.Context(), genesis, options, time.Now(), newByteProgress("restoring")); err != nil {
 			return err
 		}

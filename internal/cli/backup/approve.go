@@ -55,6 +55,10 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 	if !plan.NeedsConfirmations() {
 		return nil, fmt.Errorf("%w: an earlier release wrote the plan, which would lose withdrawals of trust: write a new plan", membership.ErrInvalidRestore)
 	}
+	if c.hasMissedRestore(plan) {
+		return nil, fmt.Errorf("%w: %s has missed the restore to cluster %s: first run `heptad restore apply "+
+			"--genesis FILE` with that cluster's genesis file", membership.ErrInvalidRestore, c.replica.Company, plan.PreviousID)
+	}
 	if err := checkReplaceable(options.OutputPath, "an approval of "+c.replica.Company, c.isOwnApproval); err != nil {
 		return nil, err
 	}
