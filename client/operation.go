@@ -37,6 +37,7 @@ type Operation struct {
 	hasDefaultExpiry bool
 	importID         uint64
 	keepsVersions    bool
+	keepsExpiry      bool
 }
 
 // NewPut returns an operation that stores a new version of key.
@@ -128,6 +129,13 @@ func (o Operation) WithoutPruning() Operation {
 	return o
 }
 
+// WithoutExpiryReset returns a copy of an undelete that keeps an explicit expiry even if it has passed, so that the
+// version stays expired. Protocol version 1 ignores it.
+func (o Operation) WithoutExpiryReset() Operation {
+	o.keepsExpiry = true
+	return o
+}
+
 func (o *Operation) validate() error {
 	switch {
 	case len(o.value) > MaxValueBytes:
@@ -138,6 +146,8 @@ func (o *Operation) validate() error {
 		return errors.New("only a put, a delete, an undelete or a metadata update can have an import ID")
 	case o.keepsVersions && o.kind != kindPut:
 		return errors.New("only a put can omit pruning")
+	case o.keepsExpiry && (o.kind != kindUndelete || o.hasDefaultExpiry):
+		return errors.New("only an undelete without a default expiry time can omit the expiry reset")
 	case o.hasDefaultExpiry && o.kind != kindPut && o.kind != kindUndelete:
 		return errors.New("only a put or an undelete can have a default expiry time")
 	case o.update != nil && o.expiryTime.IsZero():
@@ -169,7 +179,9 @@ func (o *Operation) buildCondition() *wire.Operation {
 
 // buildUnencryptedStep is for every kind but a put and a condition.
 func (o *Operation) buildUnencryptedStep() *wire.Operation {
-	selection := &wire.VersionSelection{Key: o.key, Versions: o.versions, ImportId: o.importID}
+	selection := &wire.VersionSelection{
+		Key: o.key, Versions: o.versions, ImportId: o.importID, KeepsExplicitExpiry: o.keepsExpiry,
+	}
 	if o.hasDefaultExpiry {
 		selection.DefaultExpiryNs = new(o.getExpiryNs())
 	}

@@ -220,7 +220,10 @@ func (e *executor) deleteVersion(key *mutableKey, version *wire.VersionRecord) b
 
 func (e *executor) executeUndelete(selection *wire.VersionSelection, result *wire.OperationResult) wire.Code {
 	if selection.DefaultExpiryNs == nil || !e.rules.Has(rules.ExplicitExpiry) {
-		return e.changeVersions(selection, wire.ChangeKind_CHANGE_KIND_UNDELETE, e.undeleteVersion, result)
+		undelete := func(key *mutableKey, version *wire.VersionRecord) bool {
+			return e.undeleteVersion(key, version, selection.KeepsExplicitExpiry)
+		}
+		return e.changeVersions(selection, wire.ChangeKind_CHANGE_KIND_UNDELETE, undelete, result)
 	}
 	return e.changeVersions(selection, wire.ChangeKind_CHANGE_KIND_UNDELETE, func(key *mutableKey, version *wire.VersionRecord) bool {
 		if version.Metadata.IsDestroyed {
@@ -234,9 +237,9 @@ func (e *executor) executeUndelete(selection *wire.VersionSelection, result *wir
 	}, result)
 }
 
-// undeleteVersion keeps an explicit expiry that lies ahead. Otherwise it applies the key's setting anew,
-// as Vault does also for a version that has not expired yet.
-func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord) bool {
+// undeleteVersion keeps an explicit expiry that lies ahead, or any if keepsExplicitExpiry. Otherwise it applies the
+// key's setting anew, as Vault does also for a version that has not expired yet.
+func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord, keepsExplicitExpiry bool) bool {
 	gainsExpiry := e.rules.Has(rules.ExplicitExpiry) && version.Metadata.DeletionTimeNs == 0 && key.record.DeleteVersionAfterNs != 0
 	if !version.Metadata.IsDeleted && !version.Metadata.HasDefaultExpiry && !gainsExpiry || version.Metadata.IsDestroyed {
 		return false
@@ -246,7 +249,7 @@ func (e *executor) undeleteVersion(key *mutableKey, version *wire.VersionRecord)
 	if expiresAtNs == 0 && version.HasExplicitExpiry {
 		expiresAtNs = version.Metadata.DeletionTimeNs // It has expired, but log time may have gone back since.
 	}
-	if expiresAtNs <= e.head.TimeNs {
+	if expiresAtNs == 0 || (expiresAtNs <= e.head.TimeNs && !keepsExplicitExpiry) {
 		expiresAtNs = 0
 		e.cancelPurge(key)
 	}

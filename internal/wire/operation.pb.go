@@ -696,8 +696,10 @@ type VersionSelection struct {
 	// Only in an undelete: each version, deleted or not, gets this default expiry time, where 0 means never.
 	DefaultExpiryNs *int64 `protobuf:"varint,3,opt,name=default_expiry_ns,json=defaultExpiryNs,proto3,oneof" json:"default_expiry_ns,omitempty"`
 	ImportId        uint64 `protobuf:"varint,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"` // Replaces that of each version that a delete or an undelete changes.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only in an undelete without default_expiry_ns: an explicit expiry stays even if it has passed.
+	KeepsExplicitExpiry bool `protobuf:"varint,5,opt,name=keeps_explicit_expiry,json=keepsExplicitExpiry,proto3" json:"keeps_explicit_expiry,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *VersionSelection) Reset() {
@@ -756,6 +758,13 @@ func (x *VersionSelection) GetImportId() uint64 {
 		return x.ImportId
 	}
 	return 0
+}
+
+func (x *VersionSelection) GetKeepsExplicitExpiry() bool {
+	if x != nil {
+		return x.KeepsExplicitExpiry
+	}
+	return false
 }
 
 // Purge removes a key with all its versions and metadata. A key that does not exist is ignored.
@@ -2577,12 +2586,13 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\timport_id\x18\b \x01(\x04R\bimportId\x12!\n" +
 	"\fscope_length\x18d \x01(\rR\vscopeLength\x12%\n" +
 	"\x0ekeeps_versions\x18e \x01(\bR\rkeepsVersionsB\x13\n" +
-	"\x11_expected_version\"\xa4\x01\n" +
+	"\x11_expected_version\"\xd8\x01\n" +
 	"\x10VersionSelection\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12/\n" +
 	"\x11default_expiry_ns\x18\x03 \x01(\x03H\x00R\x0fdefaultExpiryNs\x88\x01\x01\x12\x1b\n" +
-	"\timport_id\x18\x04 \x01(\x04R\bimportIdB\x14\n" +
+	"\timport_id\x18\x04 \x01(\x04R\bimportId\x122\n" +
+	"\x15keeps_explicit_expiry\x18\x05 \x01(\bR\x13keepsExplicitExpiryB\x14\n" +
 	"\x12_default_expiry_ns\"\x19\n" +
 	"\x05Purge\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\"9\n" +

@@ -282,6 +282,7 @@ func (m *VersionSelection) CloneVT() *VersionSelection {
 	r := new(VersionSelection)
 	r.Key = m.Key
 	r.ImportId = m.ImportId
+	r.KeepsExplicitExpiry = m.KeepsExplicitExpiry
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1614,6 +1615,9 @@ func (this *VersionSelection) EqualVT(that *VersionSelection) bool {
 		return false
 	}
 	if this.ImportId != that.ImportId {
+		return false
+	}
+	if this.KeepsExplicitExpiry != that.KeepsExplicitExpiry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3212,6 +3216,16 @@ func (m *VersionSelection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeepsExplicitExpiry {
+		i--
+		if m.KeepsExplicitExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ImportId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportId))
@@ -5197,6 +5211,9 @@ func (m *VersionSelection) SizeVT() (n int) {
 	}
 	if m.ImportId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ImportId))
+	}
+	if m.KeepsExplicitExpiry {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7259,6 +7276,26 @@ func (m *VersionSelection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsExplicitExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsExplicitExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12388,6 +12425,26 @@ func (m *VersionSelection) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsExplicitExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsExplicitExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

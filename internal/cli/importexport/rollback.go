@@ -82,7 +82,9 @@ func (r rollback) planVersion(
 			return planUnreadable(version.Version, err)
 		}
 		undelete := client.NewUndelete(current.Key, version.Version)
-		if hasExplicitExpiry := !expiryTime.IsZero() && !version.HasDefaultExpiry; !hasExplicitExpiry {
+		if hasExplicitExpiry := !expiryTime.IsZero() && !version.HasDefaultExpiry; hasExplicitExpiry {
+			undelete = undelete.WithoutExpiryReset() // The expiry time can pass before the write executes.
+		} else {
 			undelete = undelete.WithDefaultExpiry(expiryTime) // The key's present setting must not apply.
 		}
 		change := keyChange{

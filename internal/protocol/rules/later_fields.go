@@ -34,6 +34,7 @@ var fieldFeatures = map[protoreflect.FullName]Feature{
 	"heptad.v1.SetQuota.keeps_max_keys":                PartialQuotas,
 	"heptad.v1.SetQuota.keeps_max_requests_per_second": PartialQuotas,
 	"heptad.v1.SetQuota.keeps_max_work_per_second":     PartialQuotas,
+	"heptad.v1.VersionSelection.keeps_explicit_expiry": RetainedExpiry,
 }
 
 var latestFieldFeature = slices.Max(slices.Collect(maps.Values(fieldFeatures)))

@@ -144,6 +144,8 @@ const (
 	DeletedScopeKeys = Feature(Revision4)
 	// VerifiedAuthorities: no other revocation displaces that of a CA which the root has signed from an epoch's list.
 	VerifiedAuthorities = Feature(Revision4)
+	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
+	RetainedExpiry = Feature(Revision4)
 )
 
 // Has reports whether the revision includes feature.
