@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -44,6 +45,9 @@ func (e *executor) restoreTrust(approved *membership.Restore, previous *membersh
 		hasKeys := e.installLatestKeys(member, listKeys(member, pki.RoleIssuer), listKeys(member, pki.RoleRecovery))
 		// A company that has stayed removed since the source has withdrawn nothing, and cannot confirm.
 		if previous.IsRemoved(member) && entry.EqualVT(previous.Members[member]) {
+			if e.rules.Has(rules.RemovedOwnerHolds) {
+				e.holdReturnedGrants(entry.Name, outcome.Holds, restore.FindReturns(previous.MemberList, approved.Plan.Members))
+			}
 			continue
 		}
 		e.updateCompanyRecord(entry.Name, func(record *wire.CompanyRecord) {
@@ -63,6 +67,19 @@ func (e *executor) restoreTrust(approved *membership.Restore, previous *membersh
 		}
 		return true
 	})
+}
+
+// holdReturnedGrants stores the holds of a removed owner on the grants of the members in returns. It ignores the other
+// holds, because that owner cannot clear a false one.
+func (e *executor) holdReturnedGrants(owner string, holds []*wire.Hold, returns map[int]wire.TrustBasis) {
+	holds = slices.DeleteFunc(slices.Clone(holds), func(hold *wire.Hold) bool {
+		_, hasReturned := returns[e.findPrincipalMember(hold.Change.Principal)]
+		return hold.Change.Kind != wire.TrustKind_TRUST_KIND_GRANT_LIMIT || !hasReturned
+	})
+	namespaces := e.updateHolds(owner, restore.Outcome{Holds: holds})
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(namespaces))) {
+		e.restoreNamespace(name, nil)
+	}
 }
 
 // restoreReplicas applies the plan's member list and the suspensions in changes. Each approver that is not suspended

@@ -146,6 +146,8 @@ const (
 	VerifiedAuthorities = Feature(Revision4)
 	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
 	RetainedExpiry = Feature(Revision4)
+	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.
+	RemovedOwnerHolds = Feature(Revision4)
 )
 
 // Has reports whether the revision includes feature.
