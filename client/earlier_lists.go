@@ -43,6 +43,22 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 	return nil
 }
 
+// predictPromotion returns the list in which candidate votes. It refuses a second pending replacement, because no
+// approval precedes a promotion, and so none could check the voters that miss both.
+func predictPromotion(members *membership.MemberList, candidate int) (*membership.MemberList, error) {
+	for index, other := range members.Members {
+		if index != candidate && other.ReplacedCompany != "" && members.Members[candidate].ReplacedCompany != "" {
+			return nil, fmt.Errorf("%w: %s has yet to replace %s; wait for that, or remove that candidate",
+				ErrConflict, other.Name, other.ReplacedCompany)
+		}
+	}
+	next, err := members.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(candidate)})
+	if err != nil {
+		return nil, newInvalidError(err)
+	}
+	return next, nil
+}
+
 // findListBoundary returns the first epoch with the member list of later, and the last one before it.
 // last is nil after an error, and for the list with which a restored cluster began.
 func (s *Session) findListBoundary(

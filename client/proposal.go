@@ -157,11 +157,13 @@ func (s *Session) checkChange(ctx context.Context, epoch *membership.Epoch, chan
 		}
 	default:
 		next, err := epoch.ApplyStep(&wire.MemberListStep{Change: change.encoded})
-		if added := change.decode().GetAddMember(); err == nil && added != nil {
-			next, err = next.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(next.FindMember(added.Member.Name))})
-		}
 		if err != nil {
 			return newInvalidError(err)
+		}
+		if added := change.decode().GetAddMember(); added != nil {
+			if next, err = predictPromotion(next, next.FindMember(added.Member.Name)); err != nil {
+				return err
+			}
 		}
 		return s.checkEarlierLists(ctx, epoch, next)
 	}

@@ -26,3 +26,5 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [1636-many-readers-erased-an-owners-log](1636-many-readers-erased-an-owners-log.md) | Many readers of one company erased another company's read records |
 | [1637-losses-without-a-gap](1637-losses-without-a-gap.md) | Read records could be missing without a `gap` |
 | [1638-denied-write-of-an-unlisted-member](1638-denied-write-of-an-unlisted-member.md) | The denied write of a member that was not listed yet had no record |
+| [1640-denied-grants-had-no-record](1640-denied-grants-had-no-record.md) | A denied grant, unblock or deletion left no record |
+| [1641-two-limits-of-read-records](1641-two-limits-of-read-records.md) | A second reading of two known issues of read records |

@@ -14,3 +14,5 @@ Found by a model tester, on real processes. v0.4.0 has it too.
 **Test.** `TestO7EachViewAsksAnotherSourceForLockedBlock`. Its first version passed without the fix, because the member that delivered the tip was correct.
 
 **Cost.** None. Each liar can still cost one view.
+
+**A model tester broke this fix.** A liar pushed one more block of the locked chain in each view, and so became `fetchSource` again each time. Now only a member that was asked does (`TestO7MemberThatWasNotAskedIsNotAskedNext`).

@@ -68,4 +68,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1575-revoked-ca-displaced-from-the-epoch](1575-revoked-ca-displaced-from-the-epoch.md) | A revoked CA could be displaced from the epoch's list |
 | [1576-pair-from-before-a-revocation](1576-pair-from-before-a-revocation.md) | A pair from before a revocation could still be installed |
 | [1577-theft-runbooks-from-the-thiefs-side](1577-theft-runbooks-from-the-thiefs-side.md) | The theft runbooks from the thief's side |
-| [1578-rebuilding-replica-knows-no-revocation](1578-rebuilding-replica-knows-no-revocation.md) | A rebuilding replica knows no revocation (open) |
+| [1578-rebuilding-replica-knows-no-revocation](1578-rebuilding-replica-knows-no-revocation.md) | A rebuilding replica knows no revocation |

@@ -20,3 +20,5 @@ That a voter has left a list is a durable fact, so the check has no race, and q 
 **Cost.** A removal can be refused until a lagging voter has caught up or is removed. The check reads about log2(epochs) records per earlier list.
 
 **What remains.** Clients of v0.4.0 approve without the check. Once three of a list's seven voters are removed, they and two Byzantine members are its quorum whoever has left it. Only a client whose trust file still has that list can be misled, and no rule of the cluster can prevent that.
+
+**A model tester broke this** with two replacements that were both approved before either candidate started: each check saw only its own. No approval precedes a promotion, so a client now refuses a second pending replacement (`TestM9SecondReplacementWaitsForTheFirst`).

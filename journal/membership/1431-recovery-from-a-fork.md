@@ -17,3 +17,6 @@ The first test also halted: the forked peers showed the three rolled-back member
 **Test.** `TestC9ReplicasOnForkRecover`, with a short fork, a long one and one from before the retained log.
 
 **Cost.** One small query a second while a list is superseded.
+
+**This fix caused a bug,** which a model tester found. After a removal and a return, a lagging replica learned the list of six, whose f is 1, and two liars made it move its disk aside.
+The threshold is now q-f of the larger of its two lists, also for O6 (`TestC9LiarsCannotReportForkUnderSmallerList`).

@@ -24,3 +24,6 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1414-attempts-of-a-reconnecting-gateway](1414-attempts-of-a-reconnecting-gateway.md) | A gateway gained a handshake with each new connection |
 | [1416-copies-on-slow-links](1416-copies-on-slow-links.md) | Open: a very slow link carries too many copies of a large value |
 | [1590-batches-of-short-packets](1590-batches-of-short-packets.md) | A batch of short packets took 12 times its size in a replica's memory |
+| [1591-stale-probe](1591-stale-probe.md) | One slow probe kept a channel on a dead route |
+| [1592-gateway-that-imitates-a-saturated-link](1592-gateway-that-imitates-a-saturated-link.md) | A gateway could excuse itself with slow probes |
+| [1593-copies-on-slow-links](1593-copies-on-slow-links.md) | Timeouts of single channels repeated large values on a slow link |

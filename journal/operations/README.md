@@ -20,3 +20,5 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [1261-alerts-under-faults](1261-alerts-under-faults.md) | Every alert under its fault, and gateway latency |
 | [1270-release-check-of-v0.4.0](1270-release-check-of-v0.4.0.md) | Checking the manual and the upgrades for v0.4.0 |
 | [1371-upgrade-of-the-released-binary](1371-upgrade-of-the-released-binary.md) | An upgrade of the released binary |
+| [1639-reload-ended-a-server](1639-reload-ended-a-server.md) | A reload ended an issuer without its KMS, and a rotator with a mistyped file name |
+| [1642-issuer-ready-under-a-replaced-root](1642-issuer-ready-under-a-replaced-root.md) | An issuer stayed ready after its company's root was replaced |

@@ -28,3 +28,5 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [1221-floods-and-surges-through-gateways](1221-floods-and-surges-through-gateways.md) | Unanswered packets, and a surge from 1,000 hosts |
 | [1242-stalled-replica-pauses-no-connection](1242-stalled-replica-pauses-no-connection.md) | A replica without peer links did not answer status requests |
 | [1418-refusals-after-an-outage](1418-refusals-after-an-outage.md) | Open: the backlog of an outage is refused as an overload |
+| [1594-refusals-after-an-outage](1594-refusals-after-an-outage.md) | The backlog of an outage was refused as an overload |
+| [1596-copies-for-lagging-members](1596-copies-for-lagging-members.md) | A large write was sent again to members that only lagged |

@@ -38,3 +38,12 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1619-encoded-copy-of-the-password](1619-encoded-copy-of-the-password.md) | An encoded copy of the password was published after its end |
 | [1620-redis-without-an-acl-file](1620-redis-without-an-acl-file.md) | `rewrite_config` was unsafe on two more Redis set-ups |
 | [1621-removal-of-a-leaked-password](1621-removal-of-a-leaked-password.md) | A destroyed password was published again |
+| [1622-publication-waits-for-standbys](1622-publication-waits-for-standbys.md) | A publication waits for PostgreSQL's standbys (partly open) |
+| [1623-remembered-refusal-of-a-pending-password](1623-remembered-refusal-of-a-pending-password.md) | The refusal of a pending password was remembered after it was set |
+| [1624-missing-synchronous-standby](1624-missing-synchronous-standby.md) | A missing synchronous standby kept the administrator's URL invalid |
+| [1625-outside-change-of-the-administrator](1625-outside-change-of-the-administrator.md) | An administrator's refused password showed as `current` |
+| [1626-fast-clock-shortened-the-period](1626-fast-clock-shortened-the-period.md) | A fast clock shortened the period |
+| [1627-one-user-under-two-connection-keys](1627-one-user-under-two-connection-keys.md) | Two connection keys could rotate one user |
+| [1628-standby-in-a-list-of-hosts](1628-standby-in-a-list-of-hosts.md) | A standby in a list of hosts refused for the primary |
+| [1629-model-of-the-store](1629-model-of-the-store.md) | A model of the store found two bugs with two administrators |
+| [1630-cancelled-probe-changed-the-exit-status](1630-cancelled-probe-changed-the-exit-status.md) | A cancelled write probe changed the exit status |

@@ -31,3 +31,11 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [1454-read-errors-of-the-file-system](1454-read-errors-of-the-file-system.md) | Only EIO counted as damage |
 | [1455-two-checkpoints-with-one-sequence](1455-two-checkpoints-with-one-sequence.md) | A replaced checkpoint stayed pinned beside its replacement |
 | [1574-replica-under-another-user-id](1574-replica-under-another-user-id.md) | A replica did not start under another user ID |
+| [1456-bad-sector-after-power-cut](1456-bad-sector-after-power-cut.md) | After a power cut, any bad sector in the active segment cost the disk |
+| [1457-bad-sector-in-spare-file](1457-bad-sector-in-spare-file.md) | A bad sector in a spare WAL file ended every start |
+| [1458-bad-sector-in-retired-key](1458-bad-sector-in-retired-key.md) | A bad sector in a retired key's file ended every start |
+| [1459-mirror-with-damaged-inode](1459-mirror-with-damaged-inode.md) | A mirror that could not be opened ended every start |
+| [1460-retired-key-in-free-block](1460-retired-key-in-free-block.md) | A full disk left a signing key in a free block |
+| [1461-false-damage-alarms](1461-false-damage-alarms.md) | Intact disks raised the damage alarm |
+| [1462-damaged-segment-on-full-disk](1462-damaged-segment-on-full-disk.md) | A damaged segment on a full disk ended every start |
+| [1463-offline-commands-and-bad-sectors](1463-offline-commands-and-bad-sectors.md) | Offline commands stopped at a bad sector that a start repairs |

@@ -27,3 +27,4 @@ Subscriptions and snapshots. [The main index](../README.md) lists the key decisi
 | [1245-watches-across-access-changes](1245-watches-across-access-changes.md) | Watches ended or repeated changes when access changed |
 | [1417-pending-read-of-a-secret-watcher](1417-pending-read-of-a-secret-watcher.md) | A SecretWatcher's read ignored outages and Close |
 | [1419-watches-behind-lists](1419-watches-behind-lists.md) | Open: lists of many sessions delay a host's watches |
+| [1595-watches-behind-lists](1595-watches-behind-lists.md) | Skipped lists overtook the reads of watches |

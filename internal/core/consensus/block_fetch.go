@@ -154,7 +154,11 @@ func (c *Core) handleFetchedBlock(member int, block *operation.Block) {
 		c.keepSpareRequests(member, block)
 		return
 	}
-	c.fetchSource, c.lastFetchedParent = member, Reference{Sequence: block.Sequence - 1, Digest: block.Parent}
+	c.lastFetchedParent = Reference{Sequence: block.Sequence - 1, Digest: block.Parent}
+	// A member that was not asked must not become the source of the parent, which it could then withhold (O7).
+	if entry != nil && !entry.sendTime.IsZero() && entry.awaitedSource == member {
+		c.fetchSource = member
+	}
 	// The rest of a run that was requested is on its way.
-	c.isReceivingAncestors = entry == nil || entry.isParentOfFetched
+	c.isReceivingAncestors = member == c.fetchSource && (entry == nil || entry.isParentOfFetched)
 }

@@ -92,7 +92,7 @@ type Core struct {
 
 	blocks  blockStore
 	fetches []*fetch
-	// fetchSource delivered the most recently fetched block, whose parent is lastFetchedParent.
+	// fetchSource is asked first for a required block. lastFetchedParent is that of the last fetched one.
 	fetchSource          int
 	lastFetchedParent    Reference
 	isReceivingAncestors bool

@@ -189,7 +189,7 @@ func (n *Node) checkStateDigests() {
 				}
 			}
 		}
-		if contradictionCount >= n.getWeakQuorumSize() {
+		if contradictionCount >= n.getContradictionThreshold() {
 			n.fail(fmt.Errorf("%w: sequence=%d digest=%s", cause, snapshot.Sequence, snapshot.Digest))
 		}
 	}

@@ -190,7 +190,7 @@ func TestO7EachViewAsksAnotherSourceForLockedBlock(t *testing.T) {
 	require.NoError(t, s.RunFor(50*time.Millisecond))
 	s.Put(1)
 	require.NoError(t, s.RunFor(50*time.Millisecond))
-	// The liar delivers the tip before the member that was asked, and so becomes the source of its parent.
+	// The liar is the first source. It also delivers the tip before the member that was asked.
 	hasPushedTip := false
 	dropMessages(s, func(packet Packet) bool {
 		if packet.From == lagging && isMessageKind(packet, "block_request") && !hasPushedTip {

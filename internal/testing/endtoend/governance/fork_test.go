@@ -125,3 +125,16 @@ func TestM9RemovalGivesNoEarlierListItsQuorumBack(t *testing.T) {
 	c.stopCompanies(4)
 	c.RequireCommand(0, "member", "remove", "org7")
 }
+
+func TestM9SecondReplacementWaitsForTheFirst(t *testing.T) {
+	c := startCluster(t, endtoend.Options{})
+	first, err := c.AddCompany()
+	require.NoError(t, err)
+	second, err := c.AddCompany()
+	require.NoError(t, err)
+	c.approveAddition(first.Index, "--replace", "org7")
+	replacement := []string{"member", "add", c.getPath(second.Index, provisioning.DescriptionFile), "--replace", "org4"}
+	require.Contains(t, c.requireExitStatus(exitConflict, 0, replacement...), "org8 has yet to replace org7")
+	c.enterCluster(first)
+	c.RequireCommand(0, replacement...)
+}

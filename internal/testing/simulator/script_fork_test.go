@@ -1,0 +1,78 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// The lagging member learns a list of six voters, whose f is 1, while the cluster has seven again.
+func TestC9LiarsCannotReportForkUnderSmallerList(t *testing.T) {
+	const lagging, returning = 5, 6
+	s := startCluster(t, 7)
+	s.Kill(lagging)
+	s.RemoveMember(returning)
+	waitForVoters(t, s, 0, 1, 2, 3, 4, 5)
+	s.AddMember(returning, -1)
+	waitForVoters(t, s, 0, 1, 2, 3, 4, 5, 6)
+	_, allowCatchUp := dropMessages(s, func(packet Packet) bool {
+		isLaterStep := packet.Message.GetNextMemberList().GetBaseVersion() > 0
+		isCatchUp := isMessageKind(packet, "log_response", "snapshot_response", "block_response", "commit")
+		return packet.To == lagging && (isLaterStep || isCatchUp)
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunFor(time.Second))
+	running := s.companies[lagging].machine.process
+	require.Equal(t, 6, running.node.GetServingState().Members.GetVoterCount())
+	answer := &wire.PeerMessage_ExecutedAnswer{ExecutedAnswer: &wire.BlockReference{
+		Sequence: s.GetStatus(lagging).ExecutedSequence, Digest: make([]byte, len(wire.Digest{})),
+	}}
+	for liar := range 2 {
+		s.Inject(Packet{From: liar, To: lagging, Message: &wire.PeerMessage{Body: answer}})
+	}
+	require.NoError(t, s.RunFor(time.Second))
+	require.True(t, running.isRunning(), "C9 violated")
+	allowCatchUp()
+	require.NoError(t, s.Converge())
+}
+
+// The liar sends one more block of a locked chain whenever the lagging member asks another member for it.
+func TestO7MemberThatWasNotAskedIsNotAskedNext(t *testing.T) {
+	const liar, lagging = 2, 3
+	s := startCluster(t, 4, liar)
+	requireSavedPut(t, s, 0)
+	s.Kill(lagging)
+	_, allowCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
+	blocks := map[uint64][]byte{}
+	observeMessages(s, func(packet Packet) {
+		if proposal := packet.Message.GetProposal(); proposal != nil {
+			blocks[proposal.Vote.Ballot.Sequence] = proposal.Block
+		}
+	})
+	write := s.Put(0)
+	for key := range 2 {
+		require.NoError(t, s.RunFor(30*time.Millisecond))
+		s.Put(1 + key)
+	}
+	require.NoError(t, s.RunFor(30*time.Millisecond))
+	pushCount := 0
+	dropMessages(s, func(packet Packet) bool {
+		request := packet.Message.GetBlockRequest()
+		if packet.From != lagging || request == nil {
+			isOfFirstView := s.GetStatus(packet.From).View == 0 && isMessageKind(packet, "proposal", "prepare")
+			return packet.To == lagging && isOfFirstView
+		}
+		require.True(t, pushCount == 0 || packet.To != liar, "O7 violated: the liar became the source")
+		pushCount++
+		response := &wire.PeerMessage_BlockResponse{BlockResponse: blocks[request.Sequence]}
+		s.Inject(Packet{From: liar, To: lagging, Message: &wire.PeerMessage{Body: response}})
+		return true
+	})
+	s.Start(lagging)
+	waitUntil(t, s, func() bool { return pushCount >= 2 })
+	allowCommits()
+	waitUntil(t, s, func() bool { return write.IsDone })
+}
