@@ -20,3 +20,6 @@ The first test also halted: the forked peers showed the three rolled-back member
 
 **This fix caused a bug,** which a model tester found. After a removal and a return, a lagging replica learned the list of six, whose f is 1, and two liars made it move its disk aside.
 The threshold is now q-f of the larger of its two lists, also for O6 (`TestC9LiarsCannotReportForkUnderSmallerList`).
+By its reading, one status with a later list also turned O6's stop into a recovery, so that takes the whole threshold too. No test covers that.
+
+**Open.** A fork that has changed its own member list is not noticed, because its list does not look superseded.

@@ -69,3 +69,5 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1552-second-loss-before-the-first-backup](1552-second-loss-before-the-first-backup.md) | A restored cluster that lost its disks before its first backup had no source |
 | [1553-false-block-in-a-recreated-namespace](1553-false-block-in-a-recreated-namespace.md) | A lagging disk blocked a principal in a recreated namespace |
 | [1554-the-runbooks-as-a-state-machine](1554-the-runbooks-as-a-state-machine.md) | The runbooks as a state machine |
+| [1555-journal-of-an-unused-approval](1555-journal-of-an-unused-approval.md) | A confirmation omitted the journal of an unused approval |
+| [1556-client-directory-after-two-restores](1556-client-directory-after-two-restores.md) | `--journal` refused a client's directory after two missed restores |

@@ -41,3 +41,4 @@ Execution, quotas, expiry and rules revisions. [The main index](../README.md) li
 | [1497-races-of-the-version-count](1497-races-of-the-version-count.md) | The count of versions before the switch had three gaps |
 | [1441-outcomes-and-changes-outside-the-quota](1441-outcomes-and-changes-outside-the-quota.md) | Outcomes and the change log counted toward no quota (`triage-12`) |
 | [1501-estimated-expiry-before-the-switch](1501-estimated-expiry-before-the-switch.md) | A rollback took an estimated expiry for a fact |
+| [1557-repeated-restore-reverted-a-reset](1557-repeated-restore-reverted-a-reset.md) | A repeated `kv restore` enabled a setting again |

@@ -180,16 +180,20 @@ func (n *Node) getCertifiedSequence() (certified uint64) {
 
 func (n *Node) checkStateDigests() {
 	for _, snapshot := range n.checkpoints.pinned {
-		contradictionCount, cause := 0, ErrStateDiverged
+		contradictionCount, laterListCount := 0, 0
 		for _, status := range n.core.GetCountedStatuses() {
 			if digest := catchup.FindStatement(status, snapshot.Sequence).GetStateDigest(); digest != nil && !bytes.Equal(digest, snapshot.Digest[:]) {
 				contradictionCount++
 				if status.MemberListVersion > n.getEpoch().Version {
-					cause = ErrForked
+					laterListCount++
 				}
 			}
 		}
-		if contradictionCount >= n.getContradictionThreshold() {
+		if threshold := n.getContradictionThreshold(); contradictionCount >= threshold {
+			cause := ErrStateDiverged
+			if laterListCount >= threshold { // A Byzantine member alone must not decide that the disk is moved aside.
+				cause = ErrForked
+			}
 			n.fail(fmt.Errorf("%w: sequence=%d digest=%s", cause, snapshot.Sequence, snapshot.Digest))
 		}
 	}

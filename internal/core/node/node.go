@@ -207,6 +207,3 @@ func (n *Node) startJob(lane Lane, work func() (next func(), err error)) {
 func (n *Node) startTransferJob(work func() (next func(), err error)) { n.startJob(TransferLane, work) }
 
 func (n *Node) getEpoch() *membership.Epoch { return n.core.GetEpoch() }
-
-// getWeakQuorumSize returns f+1: any set of that many members has a correct one.
-func (n *Node) getWeakQuorumSize() int { return n.core.GetMembers().GetFaultCount() + 1 }
