@@ -31,4 +31,4 @@ The log forked on real processes as before. The bound must hold for every earlie
 **The simulator met that cost** with seed 11024476, after an unrelated change of the schedule: among four voters, a liar stayed in recovery, so the replacement of another member waited for good.
 The simulator now accepts a pending promotion if the correct voters that remain are too few, and still requires writes and reads. A time limit on the wait would only have postponed the fork.
 
-**Two reproductions of earlier rounds now fail in their set-up,** because they replace a member while f others are down. They contradict this bug's `--replace` case, which has the same set-up.
+**Two reproductions of earlier bugs now fail in their set-up,** because they replace a member while f others are down. They contradict this bug's `--replace` case, which has the same set-up.

@@ -71,3 +71,5 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1554-the-runbooks-as-a-state-machine](1554-the-runbooks-as-a-state-machine.md) | The runbooks as a state machine |
 | [1555-journal-of-an-unused-approval](1555-journal-of-an-unused-approval.md) | A confirmation omitted the journal of an unused approval |
 | [1556-client-directory-after-two-restores](1556-client-directory-after-two-restores.md) | `--journal` refused a client's directory after two missed restores |
+| [1559-returned-grantee-of-a-removed-owner](1559-returned-grantee-of-a-removed-owner.md) | A returned company regained its grants from a removed owner |
+| [1560-approval-after-a-missed-restore](1560-approval-after-a-missed-restore.md) | A company that had missed a restore could not approve the next |

@@ -42,3 +42,4 @@ Execution, quotas, expiry and rules revisions. [The main index](../README.md) li
 | [1441-outcomes-and-changes-outside-the-quota](1441-outcomes-and-changes-outside-the-quota.md) | Outcomes and the change log counted toward no quota (`triage-12`) |
 | [1501-estimated-expiry-before-the-switch](1501-estimated-expiry-before-the-switch.md) | A rollback took an estimated expiry for a fact |
 | [1557-repeated-restore-reverted-a-reset](1557-repeated-restore-reverted-a-reset.md) | A repeated `kv restore` enabled a setting again |
+| [1558-rollback-lifted-an-expiry-that-passed](1558-rollback-lifted-an-expiry-that-passed.md) | A rollback removed an explicit expiry that passed during it |

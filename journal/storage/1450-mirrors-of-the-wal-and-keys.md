@@ -62,3 +62,5 @@ Damage to the last frame that both the marker and the mirror miss, after a power
 
 Seven replicas under load, on a cluster that v0.4.0 had created, for 154 rounds. Each round stopped or killed three to seven replicas, and either damaged one file on each (a flipped bit, a zeroed page, a truncation or a removal),
 or ran v0.4.0 on them for a few seconds. The last segment of a killed replica got only flipped bits. No disk was moved aside, no recovery started, and none of 6,245 writes was lost.
+
+With every fix up to here, `write-capacity` (25,000 puts/s for 5 s, 32 cores) took 215 to 219 s of CPU time, and 216 to 247 s at v0.4.0, in three alternating runs each. Its latency was not recorded.
