@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/tokenbucket"
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -41,6 +42,8 @@ type memberChannel struct {
 	paths     []*path
 	// reopenTime is when a dispensable channel starts its handshake.
 	reopenTime time.Time
+	// budget pays for the channel's repairs.
+	budget tokenbucket.Bucket
 	// hostCount is the member's latest wire.ReplicaMessage_HostCount.
 	hostCount uint32
 

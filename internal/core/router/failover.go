@@ -38,6 +38,8 @@ type routeState struct {
 
 	// awaited is the record whose echo is awaited, unless its number is zero. latest is the last that needs an echo.
 	awaited, latest sentRecord
+	// silenceTime, unless it is zero, is since when an echo has been awaited, over all routes.
+	silenceTime time.Time
 	// receivedNumber is the highest of the replica's records.
 	receivedNumber uint64
 	// roundTrip is the shortest through any gateway, and sampledCount the number of gateways that have answered a probe.
@@ -94,6 +96,9 @@ func (c *memberChannel) awaitEcho() {
 	if c.awaited.number == 0 || c.awaited.sendTime.Equal(c.latest.sendTime) {
 		c.awaited = c.latest
 	}
+	if c.silenceTime.IsZero() {
+		c.silenceTime = c.router.now
+	}
 }
 
 func (c *memberChannel) applyEcho() {
@@ -109,10 +114,14 @@ func (c *memberChannel) applyEcho() {
 	if c.slowCount++; delay < c.getRoundTrip()+slowMargin || c.isBehindTransfer() {
 		c.slowCount = 0
 	}
+	if c.isOnTime(c.awaited.sendTime) {
+		c.budget.RefundCost(probeCost)
+	}
 	c.adjustWindow(delay)
 	if c.awaited, c.lostRouteCount, c.arrivalTime = (sentRecord{}), 0, now; echo < c.latest.number {
 		c.awaited = c.latest
 	}
+	c.silenceTime = c.awaited.sendTime
 	for _, p := range c.paths {
 		p.isTried = false
 	}
@@ -157,10 +166,11 @@ func (r *Router) updateQuorumRoundTrip() {
 // handleLostRoute takes a gateway's unauthenticated report that a route has ended.
 func (c *memberChannel) handleLostRoute(p *path, cause error) {
 	r, wasUsed, isRefused := c.router, p == c.current || p.handshake != nil, errors.Is(cause, errRouteClosed)
+	c.refundQuickHandshake(p)
 	p.address = 0
 	if p.closeRoute(); !wasUsed {
 		if isRefused && p.probeNumber != 0 {
-			p.probeNumber, p.refusedProbeCount = 0, p.refusedProbeCount+1
+			p.probeNumber, p.refusedProbeCount, p.hasFreeProbe = 0, p.refusedProbeCount+1, c.isOnTime(p.probeTime)
 		}
 		return
 	}
@@ -171,6 +181,9 @@ func (c *memberChannel) handleLostRoute(p *path, cause error) {
 		p.penaltyEndTime = getLaterTime(p.penaltyEndTime, r.drawTime(disconnectionPenalty))
 	}
 	if p == c.current {
+		if isRefused || errors.Is(cause, errUnreachable) { // The member has stopped or restarted, which is no overload.
+			c.refillBudget()
+		}
 		if c.current = nil; isRefused {
 			c.lostRouteCount++
 		}
@@ -242,8 +255,12 @@ func (c *memberChannel) replaceRoute() {
 		c.abandon(c.err)
 		return
 	}
+	if !c.hasBudget() {
+		return
+	}
 	switch p, dialTime := c.choosePath(); {
 	case p != nil:
+		c.chargeAttachment()
 		c.attachRoute(p)
 	case dialTime.IsZero():
 		c.abandon(c.err)

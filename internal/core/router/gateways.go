@@ -91,6 +91,7 @@ func (r *Router) HandleGatewayConnected(now time.Time, dial *Dial, sink channel.
 	if r.now = now; g.dial == dial {
 		g.sink, g.reachable = sink, ^quorum.MemberSet(0)
 		r.allowNewAttempts(g, g.reachable)
+		r.chargeConnection()
 	}
 	return g.dial == dial
 }

@@ -48,7 +48,12 @@ func (c *memberChannel) advanceHandshakes() {
 		return
 	}
 	p, dialTime := c.choosePath()
+	if p != nil && p.hasFailed(r.now) && !c.hasBudget() { // The penalties bound the other handshakes.
+		c.isFailing = true
+		return
+	}
 	if p != nil {
+		c.chargeCost(handshakeCost)
 		c.openRoute(p)
 		p.markTried()
 		p.handshake = &Handshake{Dial: c.dial, path: p, startTime: r.now}
@@ -116,6 +121,7 @@ func (r *Router) EndHandshake(now time.Time, handshake *Handshake, exporter chan
 		return
 	}
 	if c.err = err; err != nil {
+		c.refundQuickHandshake(p)
 		if p.closeRoute(); !c.isDispensable() {
 			r.penalizePath(p)
 		}
@@ -136,6 +142,7 @@ func (r *Router) EndHandshake(now time.Time, handshake *Handshake, exporter chan
 	p.handshake, c.state, c.stream, c.openTime = nil, open, exporter.NewStream(channel.HostEnd), now
 	c.recordHostCount(0)
 	c.resetRoute(p, handshake.roundTrip)
+	c.refillBudget()
 	r.orderGateways()
 	connection := clientcore.Connection{
 		Sender: sender{channel: c, stream: c.stream}, Exporter: exporter, Members: c.dial.Members,

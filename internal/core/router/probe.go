@@ -31,6 +31,8 @@ type probeState struct {
 	answeredProbeTime time.Time
 	recentProbes      probeHistory
 	refusedProbeCount int
+	// hasFreeProbe exempts the next probe from the budget, because the last was answered or refused on time.
+	hasFreeProbe bool
 	// sampledDial is the latest connection on which a probe was answered.
 	sampledDial *Dial
 }
@@ -51,6 +53,10 @@ func (c *memberChannel) sendProbe(p *path) {
 	if r.now.Sub(p.getNextProbeTime()) > maxProbeInterval {
 		p.probeInterval = 0
 	}
+	if !p.hasFreeProbe {
+		c.chargeCost(probeCost)
+	}
+	p.hasFreeProbe = false
 	r.statistics.ProbeCount++
 	p.gateway.awaitReply(r.now)
 	c.stream.SendProbe(p.gateway.getSink(), p.address, 0)
@@ -62,8 +68,12 @@ func (c *memberChannel) sendProbe(p *path) {
 // A slow replica, link or host delays the probes too, and so causes no failover.
 func (c *memberChannel) compareGateways(isLate bool) {
 	r := c.router
+	var reachable []*path
 	for _, p := range c.listCandidates() {
-		if r.connectGateway(p.gateway); p == c.current || !p.gateway.canReach(c.member) {
+		if p.gateway.failureCount == 0 || c.hasBudget() { // The search bounds the first dials.
+			r.connectGateway(p.gateway)
+		}
+		if p == c.current || !p.gateway.canReach(c.member) {
 			continue
 		}
 		if p.refusedProbeCount > maxRefusedProbeCount || (p.refusedProbeCount == maxRefusedProbeCount && c.stream.HasSession()) {
@@ -75,12 +85,17 @@ func (c *memberChannel) compareGateways(isLate bool) {
 			c.failOver(p)
 			return
 		}
+		reachable = append(reachable, p)
+	}
+	// The paths take turns once the budget is spent.
+	slices.SortStableFunc(reachable, func(a, b *path) int { return a.probeTime.Compare(b.probeTime) })
+	for _, p := range reachable {
 		c.sendProbeIfDue(p)
 	}
 }
 
 func (c *memberChannel) sendProbeIfDue(p *path) {
-	if c.router.isDue(p.getNextProbeTime()) {
+	if c.router.isDue(p.getNextProbeTime()) && (p.hasFreeProbe || c.hasBudget()) {
 		c.sendProbe(p)
 		c.router.scheduleDeadline(p.getNextProbeTime())
 	}
@@ -149,6 +164,7 @@ func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	if previous.hasAnswerSince(c.awaited.sendTime) && c.getFailoverTime(&previous).Before(c.getFailoverTime(p)) {
 		p.probeState = previous.probeState
 	}
+	p.hasFreeProbe = c.isOnTime(p.probeTime)
 	isFast := roundTrip < c.roundTrip+slowMargin
 	if isFast && c.getSaturationDelay(p) > 0 { // The next probes may show that the queue is gone.
 		p.probeInterval = minProbeInterval
@@ -195,7 +211,9 @@ func (r *Router) sampleHomeGateways() {
 			if !g.canReach(c.member) || c.isRoutedThrough(g) {
 				continue
 			}
-			if p := c.getPath(g); (p.sampledDial != g.dial || c.shouldReturnTo(p)) && !r.now.Before(p.getNextProbeTime()) {
+			p := c.getPath(g)
+			isAllowed := !r.now.Before(p.getNextProbeTime()) && !c.isBudgetSpent()
+			if isAllowed && (p.sampledDial != g.dial || c.shouldReturnTo(p)) {
 				c.sendProbe(p)
 			}
 		}

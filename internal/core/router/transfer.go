@@ -23,6 +23,9 @@ const (
 	// A probe overtakes the fragments of all routes, so those may wait fragmentQueueFactor times as long.
 	fragmentQueueFactor = 256
 	maxSaturationDelay  = time.Minute
+
+	// The ping timeout of a channel waits for a missing echo for up to maxEchoDelay.
+	maxEchoDelay = 30 * time.Second
 )
 
 // transferState describes a channel's long messages.
@@ -118,19 +121,23 @@ func (c *memberChannel) isTransferring() bool {
 // request or a new channel would only add a copy. The channels' own timeouts still find a gateway that drops records.
 func (r *Router) reportTransfers() {
 	isLinkBusy := r.hasRunningTransfer()
-	// No part of a message may have arrived yet.
-	isQueued := slices.ContainsFunc(r.channels, func(c *memberChannel) bool {
-		return c.isTransferring() && r.now.Sub(c.awaited.sendTime) < maxTransferDelay
-	})
 	for _, c := range r.channels {
 		switch {
 		case c.state != open:
 		case isLinkBusy && (c.isTransferring() || c.isEchoLate(r.now)):
 			r.host.HandleProgress(r.now, c.member)
-		case isLinkBusy || isQueued:
+		case isLinkBusy || c.mayBeQueued():
 			r.host.RestartPingTimeout(r.now, c.member)
 		}
 	}
+}
+
+// mayBeQueued reports a missing echo that is no reason to close the channel. A new one would wait in the same queues,
+// behind its handshake and copies of the requests. Only a short call gains from an early error.
+func (c *memberChannel) mayBeQueued() bool {
+	r := c.router
+	isRecent := r.now.Sub(c.silenceTime) < maxEchoDelay
+	return isRecent && (c.isTransferring() || !r.host.HasCall(c.member))
 }
 
 // hasRunningTransfer reports an incomplete long message of which a part has arrived recently.

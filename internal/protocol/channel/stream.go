@@ -109,6 +109,9 @@ func (s *Stream) GetUnsentBytes() int { return s.queuedBytes - s.sentBytes }
 // GetSentBytes returns the size of what was sent and is not acknowledged.
 func (s *Stream) GetSentBytes() int { return s.sentBytes }
 
+// GetSentCount returns the number of fragments that were sent and are not acknowledged.
+func (s *Stream) GetSentCount() int { return s.sentCount }
+
 // GetBufferedBytes returns the size of all that the stream holds.
 func (s *Stream) GetBufferedBytes() int { return s.queuedBytes + s.receivedBytes + s.partBytes }
 

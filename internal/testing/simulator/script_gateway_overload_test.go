@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
@@ -15,12 +17,101 @@ func tamperWithAllGateways(s *Simulation, tamper tamperFunc) {
 	}
 }
 
-// A host cannot tell an overload from Byzantine gateways. BenchmarkDataKeyBurst shows what that does to a fleet.
-func TestShortOverloadCausesNoDial(t *testing.T) {
+// A host cannot tell an overload from Byzantine gateways, so it must search. Its load stays bounded meanwhile.
+func TestLastingOverloadCausesBoundedRepairs(t *testing.T) {
+	const measuredSeconds = 20
 	s := startGatewayCluster(t, buildGatewayOptions())
-	s.clients[0].router.dialCount = 0
-	tamperWithAllGateways(s, buildDelay(450*time.Millisecond, 450*time.Millisecond))
-	read := s.Get(0)
-	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return read.Result != nil }))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, s.clients[0].router.dialCount) })
+	sender := s.clients[0]
+	s.scheduleEvery(time.Second, func() { s.Get(0) })
+	tamperWithAllGateways(s, buildDelay(2*time.Second, 2*time.Second))
+	require.NoError(t, s.RunFor(10*time.Second))
+	probeCount := getProbeCount(sender)
+	require.NoError(t, s.RunFor(measuredSeconds*time.Second))
+	require.LessOrEqual(t, getProbeCount(sender)-probeCount, uint64(4*measuredSeconds))
+	require.LessOrEqual(t, sender.router.dialCount, len(s.listGateways()), "each gateway at most once")
+	require.EqualValues(t, 7, getHandshakeCount(sender))
+}
+
+// requestQueue is one server for all packets from hosts to replicas. A handshake's packet costs as much as ten others.
+type requestQueue struct {
+	packetCount int
+	// packetTime is the service time, and freeTime when the last queued packet has been served.
+	packetTime, freeTime time.Duration
+}
+
+func (q *requestQueue) queuePacket(c *hostConnection, packet channel.Packet, to direction) bool {
+	if to == toHost || packet.Address == channel.PingAddress {
+		return true
+	}
+	now := c.simulation.now
+	q.packetCount, q.freeTime = q.packetCount+1, max(q.freeTime, now)+q.packetTime
+	if packet.Kind == channel.HandshakePacket {
+		q.freeTime += 9 * q.packetTime
+	}
+	c.injectPacket(q.freeTime-now, packet, to)
+	return false
+}
+
+// measureRecovery stalls a queue that four hosts use to loadPercent. It returns when the last late read ended, from the
+// end of the stall. A read that is still waiting after 30 s counts as ending then.
+func measureRecovery(t *testing.T, extraHostCount, loadPercent int, stallDuration time.Duration) time.Duration {
+	const readInterval, maxLatency = 250 * time.Millisecond, 500 * time.Millisecond
+	options := buildGatewayOptions()
+	options.Gateways.ExtraHostCount = extraHostCount
+	s := startGatewayCluster(t, options)
+	for len(s.clients) < 4 {
+		s.addClient()
+	}
+	var lateTime time.Duration
+	s.scheduleEvery(readInterval, func() {
+		for _, sender := range s.clients {
+			isDone := false
+			s.startRead(sender, buildGet(0)).onDone = func() { isDone = true }
+			var checkRead func()
+			checkRead = func() {
+				if !isDone {
+					lateTime = s.now
+					s.scheduleAfter(maxLatency, checkRead)
+				}
+			}
+			s.scheduleAfter(maxLatency, checkRead)
+		}
+	})
+	require.NoError(t, s.RunFor(4*time.Second))
+	queue := &requestQueue{}
+	tamperWithAllGateways(s, queue.queuePacket)
+	require.NoError(t, s.RunFor(time.Second))
+	queue.packetTime = time.Second * time.Duration(loadPercent) / time.Duration(100*queue.packetCount)
+	endTime := s.now + stallDuration
+	queue.freeTime = endTime
+	require.NoError(t, s.RunFor(stallDuration+30*time.Second))
+	t.Logf("recovery_time=%v", lateTime-endTime)
+	return lateTime - endTime
+}
+
+func TestOverloadEndsAfterItsCause(t *testing.T) {
+	for _, extraHostCount := range []int{0, 600} {
+		t.Run(fmt.Sprint(extraHostCount), func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, measureRecovery(t, extraHostCount, 30, 10*time.Second), 10*time.Second)
+		})
+	}
+}
+
+// The requests of the stall alone would take 3 s.
+func TestOverloadOfBusyServersEndsWithinSeconds(t *testing.T) {
+	t.Parallel()
+	recoveryTime := measureRecovery(t, 0, 60, 2*time.Second)
+	require.Less(t, recoveryTime, 29*time.Second)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, recoveryTime, 10*time.Second) })
+}
+
+// A replica refuses handshakes until it has its certificate.
+func TestRefusedHandshakesDoNotDelayTheNextOne(t *testing.T) {
+	s := startLinkedCluster(t, buildGatewayOptions())
+	tamperWithAllGateways(s, closeRoutes)
+	write := s.Put(0)
+	require.NoError(t, s.RunFor(5*time.Second))
+	tamperWithAllGateways(s, nil)
+	require.NoError(t, s.RunUntil(1500*time.Millisecond, func() bool { return write.IsDone }))
 }
