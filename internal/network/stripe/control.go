@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -22,6 +23,9 @@ const (
 	feedbackInterval = 250 * time.Millisecond
 	// missingSegmentTimeout closes a link with a stripe that has failed silently, if parity does not replace it.
 	missingSegmentTimeout = 5 * time.Second
+	// On a congested path, the stripes can starve the base connection. While they deliver, it may be silent for
+	// baseTimeoutFactor times the link's IdleTimeout. They carry about as many keepalives per IdleTimeout meanwhile.
+	baseTimeoutFactor = 3
 	// maxJoiningCount bounds the concurrent handshakes of a link.
 	maxJoiningCount = 16
 )
@@ -71,10 +75,14 @@ type linkSample struct {
 	receiveCounters
 	time                            time.Time
 	sentSegmentCount, sentDataCount uint64
+	baseWaitID                      uint64
 }
 
 func (l *Link) takeSample() linkSample {
-	return linkSample{l.receiver.getCounters(), time.Now(), l.sender.sentSegmentCount.Load(), l.sender.sentDataCount.Load()}
+	return linkSample{
+		l.receiver.getCounters(), time.Now(), l.sender.sentSegmentCount.Load(), l.sender.sentDataCount.Load(),
+		l.base.GetWaitID(),
+	}
 }
 
 // stallTimer counts intervals instead of reading the clock, so a pause of this process is not a stall.
@@ -91,7 +99,7 @@ func (t *stallTimer) addInterval(isStalled bool) time.Duration {
 
 // runAdaptation adds stripes, sends feedback and detects stalls, until the link ends. A local link never runs it.
 func (l *Link) runAdaptation() {
-	var receiveStall, sendStall stallTimer
+	var receiveStall, sendStall, sendPause, linkSilence stallTimer
 	previous := l.takeSample()
 	l.addStripes(minStripeCount)
 	for l.sleepFor(feedbackInterval) {
@@ -115,6 +123,14 @@ func (l *Link) runAdaptation() {
 		}
 		if sendStall.addInterval(!hasSent && l.sender.getQueuedBytes() > 0) >= l.options.WriteTimeout {
 			l.closeWithError(fmt.Errorf("%w: none has accepted a segment for %s", ErrStalled, l.options.WriteTimeout))
+		}
+		isBaseSilent := l.options.IdleTimeout > 0 && current.baseWaitID != 0 && current.baseWaitID == previous.baseWaitID
+		if sendPause.addInterval(isBaseSilent && !hasSent) >= l.options.IdleTimeout/baseTimeoutFactor && isBaseSilent {
+			_ = l.Send(transport.Encoded(nil)) // A full queue needs no keepalive.
+		}
+		isSilent := isBaseSilent && current.arrivedCount == previous.arrivedCount
+		if linkSilence.addInterval(isSilent) >= l.options.IdleTimeout && isSilent {
+			l.closeWithError(fmt.Errorf("no byte has arrived for %s: %w", l.options.IdleTimeout, os.ErrDeadlineExceeded))
 		}
 		previous = current
 	}

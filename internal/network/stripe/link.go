@@ -155,8 +155,9 @@ func (l *Link) receiveBulkMessages() {
 	options := l.base.GetOptions()
 	if options.OnProgress != nil {
 		options.OnProgress = l.receiver.addBulkProgress
-		l.base.SetOptions(options)
 	}
+	options.IdleTimeout *= baseTimeoutFactor // runAdaptation applies the link's own.
+	l.base.SetOptions(options)
 	for {
 		frame, err := l.readBaseMessage(nil)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -61,6 +62,8 @@ type Conn struct {
 	options       Options
 	reader        frameReader
 	idleDeadline  time.Time
+	// readPhase counts the starts and ends of reads, so it is odd while the reader waits for the network.
+	readPhase atomic.Uint64
 
 	mutex sync.Mutex
 	queue sendQueue
@@ -168,7 +171,16 @@ func (c *Conn) readCiphertext(buffer []byte) (int, error) {
 			return 0, err
 		}
 	}
+	c.readPhase.Add(1)
+	defer c.readPhase.Add(1)
 	return c.socket.waitAndRead(buffer)
+}
+
+// GetWaitID identifies the reader's current wait for the network, and is zero without one. Two equal results that are
+// not zero show that nothing has arrived in between.
+func (c *Conn) GetWaitID() uint64 {
+	phase := c.readPhase.Load()
+	return phase * (phase % 2)
 }
 
 func (c *Conn) sendKeepalive() {
