@@ -172,7 +172,7 @@ func (h *Host) forgetRoute(member int) {
 }
 
 func (h *Host) recordAnswer(member int, record []byte) {
-	h.allowance.recordReply(record)
+	h.allowance.recordReply(h.routes[member], record)
 	if channel.PeekFlags(record)&channel.FlagHasSession != 0 {
 		h.recordSession(member)
 	}

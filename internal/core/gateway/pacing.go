@@ -20,18 +20,29 @@ const (
 	// The shared rate is one packet per excessPacketInterval, after a burst of excessBurstTime.
 	excessPacketInterval = 20 * time.Microsecond
 	excessBurstTime      = 200 * time.Millisecond
-	// Longer packets are not counted, because their routes take turns on a congested link.
+	// A packet counts toward the shared rate once per maxCountedPacketBytes. A longer one is usually a fragment without
+	// a reply of its own, so its acknowledgement refunds it.
 	maxCountedPacketBytes = 2 << 10
 )
 
 type packetAllowance struct {
 	// replyCount counts the replies since the last batch.
 	replyCount atomic.Int64
-	// unanswered belongs to the caller of ChargeBatch.
+	// acknowledgedCount counts the fragments that replicas have acknowledged since the last batch.
+	acknowledgedCount atomic.Int64
+	// The rest belongs to the caller of ChargeBatch. longCount counts the long packets that were not refunded.
 	unanswered tokenbucket.Bucket
+	longCount  int
 }
 
-func (a *packetAllowance) recordReply(record []byte) {
+func (a *packetAllowance) recordReply(source *route, record []byte) {
+	// A route's first acknowledgement also covers what earlier routes have carried.
+	if consumedCount := channel.PeekConsumedCount(record); consumedCount > source.consumedCount {
+		if source.consumedCount > 0 {
+			a.acknowledgedCount.Add(int64(min(consumedCount-source.consumedCount, maxUnansweredPacketCount)))
+		}
+		source.consumedCount = consumedCount
+	}
 	if channel.HasFragment(record) {
 		a.replyCount.Add(1)
 	}
@@ -39,8 +50,10 @@ func (a *packetAllowance) recordReply(record []byte) {
 
 // takePackets returns how many of packetCount exceed the allowance.
 func (a *packetAllowance) takePackets(packetCount int, now time.Time) (excessCount int) {
-	refund := time.Duration(a.replyCount.Swap(0)) * packetsPerReply * unansweredPacketInterval
-	a.unanswered.RefundCost(refund)
+	acknowledgedCount := min(int(a.acknowledgedCount.Swap(0)), a.longCount)
+	a.longCount = min(a.longCount-acknowledgedCount, maxUnansweredPacketCount)
+	refundedCount := int(a.replyCount.Swap(0))*packetsPerReply + acknowledgedCount
+	a.unanswered.RefundCost(time.Duration(refundedCount) * unansweredPacketInterval)
 	usedCount := int(a.unanswered.GetDebt(now) / unansweredPacketInterval)
 	takenCount := max(0, min(packetCount, maxUnansweredPacketCount-usedCount))
 	a.unanswered.ChargeCost(now, time.Duration(takenCount)*unansweredPacketInterval)
@@ -50,13 +63,15 @@ func (a *packetAllowance) takePackets(packetCount int, now time.Time) (excessCou
 // ChargeBatch returns how long the driver must wait before it reads the host's next batch. It is called for one batch
 // at a time.
 func (h *Host) ChargeBatch(batch []channel.Packet, now time.Time) (readDelay time.Duration) {
-	packetCount := 0
-	for _, packet := range batch {
-		if len(packet.Body) <= maxCountedPacketBytes {
-			packetCount++
+	firstExcessIndex, excessCount := len(batch)-h.allowance.takePackets(len(batch), now), 0
+	for index, packet := range batch {
+		if len(packet.Body) > maxCountedPacketBytes {
+			h.allowance.longCount++
+		}
+		if index >= firstExcessIndex {
+			excessCount += 1 + len(packet.Body)/(maxCountedPacketBytes+1)
 		}
 	}
-	excessCount := h.allowance.takePackets(packetCount, now)
 	if excessCount == 0 {
 		return 0
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // runFlood lets the host send batches of 256 packets for 10 s, at most one per millisecond, and returns the number of
@@ -38,7 +37,7 @@ func TestG2OnlyUnansweredShortPacketsAreReadSlowly(t *testing.T) {
 		sendReply                  func(stream *channel.Stream, sink Sink)
 	}{
 		"unanswered": {32, limitedCount, sendNothing},
-		"upload":     {channel.MaxFragmentBytes, unlimitedCount, sendEmptyRecord},
+		"fragments":  {channel.MaxFragmentBytes, limitedCount/8 + 2*maxUnansweredPacketCount, sendEmptyRecord},
 		"probes":     {32, limitedCount, func(stream *channel.Stream, sink Sink) { stream.SendProbe(sink, 1, 1) }},
 		"polls":      {32, limitedCount, sendEmptyRecord},
 		"requests": {32, unlimitedCount, func(stream *channel.Stream, sink Sink) {
@@ -57,7 +56,29 @@ func TestG2OnlyUnansweredShortPacketsAreReadSlowly(t *testing.T) {
 
 func TestUnansweredLongPacketsAreReadSlowly(t *testing.T) {
 	packetCount := newFixture(t).runFlood(maxCountedPacketBytes+1, func(*channel.Stream, Sink) {})
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
-		require.Less(t, packetCount, 2*int(10*time.Second/excessPacketInterval))
-	})
+	require.Less(t, packetCount, 2*int(10*time.Second/excessPacketInterval))
+}
+
+func TestAcknowledgedUploadIsNotSlowed(t *testing.T) {
+	f, exporter := newFixture(t), channel.Exporter("exporter")
+	sender, receiver := exporter.NewStream(channel.HostEnd), exporter.NewStream(channel.ReplicaEnd)
+	sender.RecordSession()
+	receiver.RecordSession()
+	message := make([]byte, 1<<20)
+	for range 100 {
+		var fragments, replies testSink
+		sender.QueueMessage(message, 0)
+		sender.SendFragments(&fragments, 1)
+		require.Zero(t, f.host.ChargeBatch(fragments.queued, f.effects.Now))
+		for _, fragment := range fragments.queued {
+			_, err := receiver.HandleRecord(fragment.Body)
+			require.NoError(t, err)
+		}
+		_, err := receiver.TakeMessage(len(message))
+		require.NoError(t, err)
+		receiver.SendEmptyRecord(&replies, 1, 0)
+		f.host.recordAnswer(0, replies.queued[0].Body)
+		_, err = sender.HandleRecord(replies.queued[0].Body)
+		require.NoError(t, err)
+	}
 }

@@ -54,6 +54,8 @@ type Statistics struct {
 type route struct {
 	host                     *Host
 	hostAddress, linkAddress uint64
+	// consumedCount is the highest that the member has stated on the route.
+	consumedCount uint64
 }
 
 type link struct {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -11,9 +12,13 @@ import (
 
 type testSink struct{ queued, flushed []channel.Packet }
 
-func (s *testSink) QueuePacket(packet channel.Packet) { s.queued = append(s.queued, packet) }
-func (s *testSink) Flush()                            { s.flushed, s.queued = append(s.flushed, s.queued...), nil }
-func (*testSink) Close()                              {}
+func (s *testSink) QueuePacket(packet channel.Packet) {
+	packet.Body = bytes.Clone(packet.Body)
+	s.queued = append(s.queued, packet)
+}
+
+func (s *testSink) Flush() { s.flushed, s.queued = append(s.flushed, s.queued...), nil }
+func (*testSink) Close()   {}
 
 const ownMember = 6
 

@@ -129,6 +129,12 @@ func HasFragment(encoded []byte) bool {
 	return len(r.fragment) > 0
 }
 
+// PeekConsumedCount returns the number of fragments that a record acknowledges, without verifying it.
+func PeekConsumedCount(encoded []byte) uint64 {
+	r, _ := parseRecord(encoded)
+	return r.consumedCount
+}
+
 func (k *recordKey) decodeRecord(sender End, encoded []byte) (record, error) {
 	r, isComplete := parseRecord(encoded)
 	if !isComplete {
