@@ -26,3 +26,6 @@ The simulated link serves its connections in turn, so a single probe often finds
 **Cost.** A host dials further gateways when a saturated link gives a channel no fragment for 3 s.
 
 **Still possible.** Each Byzantine gateway in a row delays a long message by 3 s, and one that passes a fragment per 3 s is not left, as before.
+That is `TestGatewayThatPassesFragmentsSlowlyIsLeft`, which is expected to fail. I ran 300 seeds that have Byzantine gateways, with every value raised to 150 KiB.
+Four missed a bound of progress before this change, and six after it, so the change shows no gain there. Of the three that I traced, two had met such gateways in a row or a slow one;
+the third, in a large fleet, is not explained.

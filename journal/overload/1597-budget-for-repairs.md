@@ -36,5 +36,5 @@ a host that never dials while all its gateways are slow cannot leave Byzantine o
 
 **Cost.** After a long overload, a channel can wait 2 s for each probe, and up to 4 s for a handshake or an attachment. A short packet that a host's only gateway has lost is repeated after 33 s instead of 3.5 s.
 
-**Still open.** A late read asks seven members instead of five, so servers at 60% have little capacity to drain their queue (`TestOverloadOfBusyServersEndsWithinSeconds`).
+**Still open.** Hosts whose reads are simultaneous can make each other's echoes slow, and one burst of probes then makes reads late again. A late read asks seven members instead of five, so servers at 60% have little capacity to drain their queue (`TestOverloadOfBusyServersEndsWithinSeconds`).
 If the pings of gateways wait in the queue too, a stall of 10 s took 41 s at 30%, and did not end within 50 s at 60%, with an earlier setting of the budget.

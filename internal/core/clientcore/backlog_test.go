@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -69,4 +70,13 @@ func TestLargeWriteIsNotRepeatedForLaggingMembers(t *testing.T) {
 	}
 	f.waitForCompletion(f.startWrite(f.session, testKey, strings.Repeat("v", 100<<10)))
 	require.Len(t, f.listWriteFrames(), 1)
+}
+
+func TestHopelessBacklogIsRefusedWhileEveryFrameExpires(t *testing.T) {
+	f := newFixture(t, localRoundTrip)
+	f.callerTimeout = callerTimeout
+	f.delayReplies(3 * time.Second)
+	reads := f.startRepeatedly(600, 10*time.Millisecond, f.startDefaultGet)
+	admittedCount := len(listAdmitted(t, reads))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, admittedCount, len(reads)) })
 }

@@ -63,19 +63,18 @@ func measureRecovery(t *testing.T, extraHostCount, loadPercent int, stallDuratio
 		s.addClient()
 	}
 	var lateTime time.Duration
-	s.scheduleEvery(readInterval, func() {
-		for _, sender := range s.clients {
-			isDone := false
-			s.startRead(sender, buildGet(0)).onDone = func() { isDone = true }
-			var checkRead func()
-			checkRead = func() {
-				if !isDone {
-					lateTime = s.now
-					s.scheduleAfter(maxLatency, checkRead)
-				}
+	readCount := 0
+	s.scheduleEvery(readInterval/time.Duration(len(s.clients)), func() {
+		readCount++
+		read := s.startRead(s.clients[readCount%len(s.clients)], buildGet(0))
+		var checkRead func()
+		checkRead = func() {
+			if read.Result == nil {
+				lateTime = s.now
+				s.scheduleAfter(maxLatency, checkRead)
 			}
-			s.scheduleAfter(maxLatency, checkRead)
 		}
+		s.scheduleAfter(maxLatency, checkRead)
 	})
 	require.NoError(t, s.RunFor(4*time.Second))
 	queue := &requestQueue{}
