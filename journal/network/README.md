@@ -27,3 +27,4 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1591-stale-probe](1591-stale-probe.md) | One slow probe kept a channel on a dead route |
 | [1592-gateway-that-imitates-a-saturated-link](1592-gateway-that-imitates-a-saturated-link.md) | A gateway could excuse itself with slow probes |
 | [1593-copies-on-slow-links](1593-copies-on-slow-links.md) | Timeouts of single channels repeated large values on a slow link |
+| [1598-silent-base-connection](1598-silent-base-connection.md) | A striped link closed although its stripes delivered |

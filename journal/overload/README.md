@@ -30,3 +30,5 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [1418-refusals-after-an-outage](1418-refusals-after-an-outage.md) | Open: the backlog of an outage is refused as an overload |
 | [1594-refusals-after-an-outage](1594-refusals-after-an-outage.md) | The backlog of an outage was refused as an overload |
 | [1596-copies-for-lagging-members](1596-copies-for-lagging-members.md) | A large write was sent again to members that only lagged |
+| [1597-budget-for-repairs](1597-budget-for-repairs.md) | Probes and handshakes kept a fleet overloaded |
+| [1599-floods-of-long-packets](1599-floods-of-long-packets.md) | A gateway did not slow a flood of long packets |

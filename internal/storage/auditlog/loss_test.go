@@ -72,6 +72,16 @@ func TestSlowDiskDropsOnlyRecordsOfTheLargestStreams(t *testing.T) {
 			reads, _ := listReads(t, recorder)
 			require.True(t, slices.Contains(reads, "get org1/default/granted 0"))
 			require.True(t, slices.Contains(reads, "get org1/default/denied 0"))
+
+			floodingReads, _ := listCompanyReads(t, recorder, "org2")
+			var markedCount uint64
+			for _, read := range slices.Concat(reads, floodingReads) {
+				var count uint64
+				if _, err := fmt.Sscanf(read, "gap %d", &count); err == nil {
+					markedCount += count
+				}
+			}
+			require.Equal(t, recorder.GetLostReadCount(), markedCount)
 		})
 	}
 }

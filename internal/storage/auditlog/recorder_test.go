@@ -31,8 +31,12 @@ func buildGet(key string) *wire.Query {
 
 // listReads returns "kind target number" for each record of org1, and the size of their frames.
 func listReads(t testing.TB, recorder *Recorder) (reads []string, byteCount int) {
+	return listCompanyReads(t, recorder, "org1")
+}
+
+func listCompanyReads(t testing.TB, recorder *Recorder, company string) (reads []string, byteCount int) {
 	for request := (&wire.AuditFetch{IsReadLog: true}); ; {
-		page, err := recorder.Fetch(t.Context(), "org1", request)
+		page, err := recorder.Fetch(t.Context(), company, request)
 		require.NoError(t, err)
 		if request.AfterSegment = page.Segment; page.Segment == 0 {
 			return reads, byteCount

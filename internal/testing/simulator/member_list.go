@@ -28,13 +28,16 @@ func (s *Simulation) IsChangingMembers() bool {
 	return s.ledger.getMembers(s.startedEpoch).Version < s.plannedLists[len(s.plannedLists)-1].Version
 }
 
-// isPromotionUpToLiars reports that only a candidate's promotion is missing, and that too few correct voters remain to
+// isPromotionUpToLiars reports that a candidate has caught up, and that too few correct voters remain to
 // end the current list's quorum. The candidate must then wait for a Byzantine member (M9).
 func (s *Simulation) isPromotionUpToLiars() bool {
 	current, next := s.ledger.getLatestEpoch().MemberList, s.plannedLists[len(s.plannedLists)-1]
 	correctCount, isPromotion := 0, false
 	for _, member := range next.GetVoters() {
-		isPromotion = isPromotion || current.IsCandidate(member)
+		if current.IsCandidate(member) { // A rotation may have just ended its epoch.
+			epoch := s.GetStatus(member).Epoch
+			isPromotion = epoch != nil && epoch.Version == current.Version && epoch.Number+1 >= s.ledger.getLatestEpoch().Number
+		}
 		if current.IsVoter(member) && !s.companies[member].machine.isByzantine {
 			correctCount++
 		}

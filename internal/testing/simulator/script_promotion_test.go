@@ -76,3 +76,13 @@ func TestReplacementStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
 		require.Nil(t, write.recordedResult, "the new list saved a write while the previous one had a quorum")
 	})
 }
+
+func TestReplacementCompletesBesideFaultCountStoppedVoters(t *testing.T) {
+	const stopped, replaced, added = 2, 3, 4
+	s := startClusterWithSpare(t, 4)
+	s.Kill(stopped)
+	s.AddMember(added, replaced)
+	require.NoError(t, s.RunFor(3*time.Second))
+	requireSavedPut(t, s, 0)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.ledger.getLatestEpoch().IsVoter(added)) })
+}

@@ -52,21 +52,20 @@ func (f *fixture) waitForStatus(t *testing.T, rotation config.Rotation, state st
 	})
 }
 
-// requireRefusal requires that `rotator rotate` reports a wrong configuration, with status 2 unless it has written.
-func (f *fixture) requireRefusal(t *testing.T, rotation config.Rotation, expectedError string) {
+// requireRefusal requires that `rotator rotate` reports a wrong configuration. expectedStatus is 2 if it has written
+// nothing, and 1 otherwise.
+func (f *fixture) requireRefusal(t *testing.T, rotation config.Rotation, expectedStatus int, expectedError string) {
 	t.Helper()
 	readRecordVersion := func() uint64 {
 		results, err := f.session.GetMany(endtoend.NewContext(t), getStateKey(rotation))
 		require.NoError(t, err)
 		return results[0].CurrentVersion
 	}
-	initialVersion, expectedStatus := readRecordVersion(), 2
+	initialVersion := readRecordVersion()
 	result := f.runRotator("rotate", f.writeConfig(t, "", rotation), "--all")
 	require.Contains(t, result.Stderr, expectedError)
 	require.Contains(t, result.Stderr, "Check the configuration file")
-	if readRecordVersion() != initialVersion {
-		expectedStatus = 1
-	}
+	require.Equal(t, expectedStatus == 1, readRecordVersion() != initialVersion)
 	require.Equal(t, expectedStatus, result.ExitStatus)
 }
 
@@ -92,7 +91,7 @@ func (f *fixture) testUnknownValueIsRefused(t *testing.T) {
 		`{"username":"a","password":"in-use","url":"postgresql://a:in-use@db"}`,
 	} {
 		endtoend.PutValue(t, f.session, rotation.Key, []byte(value))
-		f.requireRefusal(t, rotation, "rotation[0].key: its value")
+		f.requireRefusal(t, rotation, 2, "rotation[0].key: its value")
 		require.Contains(t, f.readStatus(t, rotation).LastError, "rotation[0].key: its value")
 	}
 	changedFiles, err := os.ReadDir(directory)
@@ -205,14 +204,18 @@ func (f engineFixture) testRolledBackAdministrators(t *testing.T) {
 func (f engineFixture) testAdministratorIsNotPublished(t *testing.T) {
 	rotation := f.server.createRotation(t, "exposed")
 	rotation.ConnectionKey, rotation.Usernames[0] = f.createAdministratorRotation(t, "app_owner").Key, "app_owner"
-	f.requireRefusal(t, rotation, `rotation[0].usernames: "app_owner" is the administrator`)
+	f.requireRefusal(t, rotation, 2, `rotation[0].usernames: "app_owner" is the administrator`)
 	require.NoError(t, f.server.logIn(t.Context(), f.readPublished(t, rotation.ConnectionKey)))
 }
 
 func (f engineFixture) testWrongDatabaseKeepsURL(t *testing.T) {
 	rotation := f.createAdministratorRotation(t, "wrong_database")
 	rotation.Database = "missing"
-	f.requireRefusal(t, rotation, "rotation[0].database: ")
+	expectedStatus := 1
+	if rotation.Engine == "redis" { // The configuration itself is refused.
+		expectedStatus = 2
+	}
+	f.requireRefusal(t, rotation, expectedStatus, "rotation[0].database: ")
 	f.requireConfigError(t, rotation, "rotation[0].database: ")
 	require.NoError(t, f.server.logIn(t.Context(), f.readPublished(t, rotation.Key)))
 }

@@ -107,7 +107,7 @@ func (f *fixture) testAdminOption(t *testing.T) {
 	e.server.runStatements(t, "GRANT pair_b TO pair_a WITH ADMIN OPTION")
 	require.NoError(t, e.server.logIn(t.Context(), f.rotateOnce(t, rotation)))
 	rotation.Usernames = []string{"pair_a", "pair_b"}
-	f.requireRefusal(t, rotation, `rotation[0].usernames: "pair_b" lacks ADMIN OPTION on "pair_a"`)
+	f.requireRefusal(t, rotation, 1, `rotation[0].usernames: "pair_b" lacks ADMIN OPTION on "pair_a"`)
 	f.requireConfigError(t, rotation, `rotation[0].usernames: "pair_b" lacks ADMIN OPTION on "pair_a"`)
 	e.server.runStatements(t, "ALTER ROLE pair_a SUPERUSER", "ALTER ROLE pair_b SUPERUSER")
 	for _, expectedUsername := range []string{"pair_b", "pair_a"} {
@@ -236,7 +236,7 @@ func (f *fixture) testMySQLPasswordPolicies(t *testing.T) {
 	t.Run("Plaintext", func(t *testing.T) {
 		rotation := s.createRotation(t, "plaintext")
 		s.restartProcess(t, append(s.process.Command, "--tls-version=")...)
-		f.requireRefusal(t, rotation, "rotation[0].connection_key: the MySQL server offers no TLS")
+		f.requireRefusal(t, rotation, 1, "rotation[0].connection_key: the MySQL server offers no TLS")
 		endtoend.PutValue(t, f.session, rotation.ConnectionKey, []byte(s.buildURL(s.address, administrator)+"?tls=false"))
 		require.NoError(t, s.logIn(t.Context(), f.rotateOnce(t, rotation)))
 	})
@@ -258,7 +258,7 @@ func (f *fixture) testRedisWithoutACLFile(t *testing.T) {
 		userOptions,
 	} {
 		s.restartProcess(t, slices.Concat([]string{"redis-server"}, arguments, options)...)
-		f.requireRefusal(t, rotation, "rotation[0].connection_key: the Redis server has no aclfile")
+		f.requireRefusal(t, rotation, 1, "rotation[0].connection_key: the Redis server has no aclfile")
 		s.restartProcess(t, s.process.Command...)
 	}
 }
