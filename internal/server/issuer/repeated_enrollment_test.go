@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A later first issuance would escape a cutoff of revoke-issued-before between the two enrollments.
@@ -29,4 +32,21 @@ func TestTokenThatEarlierReleaseSpentHasUnknownFirstIssuanceTime(t *testing.T) {
 	firstIssuedUnix, err := spentStore.spendToken(id, publicKey, time.Now().Unix())
 	require.NoError(t, err)
 	require.Zero(t, firstIssuedUnix)
+}
+
+func TestRepeatedEnrollmentKeepsItsFirstIssuanceTimeAfterRollback(t *testing.T) {
+	f := newFixture(t)
+	token, signer := f.createToken("web", time.Hour), f.generateSigner()
+	snapshot := f.disk.CrashClone(vfs.CrashCloneCfg{})
+	first, err := f.caller.Enroll(t.Context(), token, signer)
+	require.NoError(t, err)
+	f.stopService()
+	f.disk = snapshot
+	f.startService(maxConnectionCount)
+	time.Sleep(time.Second) // The resolution of a certificate's times.
+	second, err := f.caller.Enroll(t.Context(), token, signer)
+	require.NoError(t, err)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.LessOrEqual(t, second.Identity.FirstIssuedUnix, first.Identity.FirstIssuedUnix)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/server/jwtlogin/jwtlogintest"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A login without the person's groups would escape the blocks of those groups.
@@ -42,5 +43,28 @@ func TestTokenWithUnknownGroupsIsRefused(t *testing.T) {
 		// The later rule, which has no groups, must not take over.
 		verifier := newTestVerifier(t, rule, provider.BuildRule("other"))
 		requireRefusal(t, verifier, provider.SignToken(test.claims), test.expected)
+	}
+}
+
+// A block applies only to the groups in the certificate, and the issuer does not know which groups are blocked.
+func TestLoginKeepsGroupThatMayBeBlocked(t *testing.T) {
+	provider := jwtlogintest.NewProvider(t)
+	complete := provider.BuildRule("person")
+	filtered, constant := complete, complete
+	complete.Groups = []string{"staff", "{groups}"}
+	filtered.Role, filtered.Groups, filtered.AllowedGroups = "filtered", complete.Groups, []string{"sre"}
+	constant.Role, constant.Groups = "constant", []string{"staff"}
+	verifier := newTestVerifier(t, complete, filtered, constant)
+	token := provider.SignToken(claimMap{"groups": "contractors"})
+	listGroups := func(role string) []string {
+		login, err := verifier.VerifyToken(t.Context(), token, role)
+		require.NoError(t, err)
+		require.Contains(t, login.Groups, "staff")
+		return login.Groups
+	}
+	require.Contains(t, listGroups(""), "contractors")
+	for _, role := range []string{filtered.Role, constant.Role} {
+		groups := listGroups(role)
+		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, groups, "contractors", role) })
 	}
 }

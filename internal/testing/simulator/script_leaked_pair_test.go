@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -37,9 +38,9 @@ func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
 	require.NoError(t, s.Converge())
 }
 
-func TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce(t *testing.T) {
-	const member = 3
-	s := startCluster(t, 4)
+// installLeakedPair lets member install a pair that was on its disk before a revocation. Its issuer is then down.
+func installLeakedPair(t *testing.T, s *Simulation, member int) (isLeaked func(publicKey []byte) bool) {
+	t.Helper()
 	var delayed Packet
 	_, allowInstallation := dropMessages(s, func(packet Packet) bool {
 		isInstallation := packet.From == member && isMessageKind(packet, "own_request", "forward")
@@ -58,11 +59,31 @@ func TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce(t *testing.T) {
 	s.Inject(delayed)
 	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().Keys[member].Generation > keys.Generation })
 	require.True(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)))
-
 	require.NoError(t, s.RunFor(100*time.Millisecond))
+	return isLeaked
+}
+
+func TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce(t *testing.T) {
+	const member = 3
+	s := startCluster(t, 4)
+	keys := s.ledger.getLatestEpoch().Keys[member]
+	isLeaked := installLeakedPair(t, s, member)
 	s.SetIssuerDown(member, false)
 	require.NoError(t, s.RunFor(3*time.Second))
 	require.False(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)))
 	require.Equal(t, keys.Generation+2, s.ledger.getLatestEpoch().Keys[member].Generation)
 	require.NoError(t, s.Converge())
+}
+
+func TestPairThatIsInstalledAfterRevocationIsReplacedAfterRestart(t *testing.T) {
+	const member = 3
+	s := startCluster(t, 4)
+	isLeaked := installLeakedPair(t, s, member)
+	s.Kill(member)
+	s.SetIssuerDown(member, false)
+	s.Start(member)
+	require.NoError(t, s.RunFor(10*time.Second))
+	require.NoError(t, s.Converge())
+	activeKey := s.ledger.getLatestEpoch().GetActiveKey(member)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isLeaked(activeKey)) })
 }
