@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -125,4 +126,24 @@ func TestMembersThatAwaitKeysCountAsVotersInSuspensions(t *testing.T) {
 	f.requireSuspend(wire.Code_CODE_OK, 1, &wire.Suspend{Member: 1})
 	require.False(t, f.canVote(1, interim))
 	f.requireSuspend(wire.Code_CODE_CONFLICT, 2, &wire.Suspend{Member: 2})
+}
+
+func TestEpochWithManyRevokedAuthoritiesFitsEarlierClients(t *testing.T) {
+	const maxReleasedEpochBytes = 16384 // A client of v0.4.0 refuses a longer epoch.
+	f := newFixture(t)
+	for _, member := range []int{1, 2} {
+		company := f.Companies[member]
+		for range wire.MaxListedRevocationCount {
+			authority, err := company.Root.IssueAuthority(company.GenerateKey(), pki.NewValidity(f.now, time.Hour, time.Minute))
+			require.NoError(t, err)
+			revocation := buildRevokeFingerprint(pki.ComputeFingerprint(authority.Certificate))
+			revocation.GetRevoke().Certificate = authority.Certificate.Raw
+			f.advanceTime(time.Second)
+			f.requireWrite(wire.Code_CODE_OK, company.Operator, revocation)
+		}
+		require.Less(t, len(f.machine.GetHead().Epoch.Encoded), maxReleasedEpochBytes)
+		f.revokeBothKeys(member)
+	}
+	epochBytes := len(f.machine.GetHead().Epoch.Encoded)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, epochBytes, maxReleasedEpochBytes) })
 }

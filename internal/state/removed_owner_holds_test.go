@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -63,4 +64,27 @@ func TestRestoreHoldsGrantOfReturnedCompanyInNamespaceOfRemovedOne(t *testing.T)
 func TestRestoreHoldsGrantOfRemovedOwnerUnderProtocolVersion1(t *testing.T) {
 	readers := listReadersOfRemovedOwner(t, rules.Base)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, readers, "spiffe://org5.example/") })
+}
+
+// A removed company cannot confirm a restore, and its namespaces honor no grant without its confirmation.
+func TestRestoreKeepsGrantOfOwnerThatWasRemovedAfterSource(t *testing.T) {
+	const namespace = "org6/default"
+	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{MemberCount: 6}), mvcc.NewMemoryStore())
+	grant := f.buildGrant("org2", "spiffe://org2.example/", permissionRead)
+	grant.GetSetGrant().Namespace = namespace
+	f.requireWrite(wire.Code_CODE_OK, f.Companies[5].Operator, grant)
+	reader, query := f.issueKey(1, pki.RoleWorkload, "reader"), buildGet(namespace+"/key", 0)
+	f.requireRead(wire.Code_CODE_NOT_FOUND, reader, query)
+
+	genesis, epoch, statements := *f.Genesis, *f.Genesis.Epoch, f.buildConfirmations()
+	var err error
+	removal := &wire.MemberListStep{Sequence: 100, Change: wire.Encode(buildRemoval("org6"))}
+	epoch.MemberList, err = epoch.ApplyStep(removal)
+	require.NoError(t, err)
+	epoch.Keys, statements[5] = append(epoch.Keys[:5:5], &wire.MemberKeys{}), nil
+	genesis.Epoch, f.Genesis = &epoch, &genesis
+	f.restoreAfter(time.Minute, statements)
+	result, answer := f.readAt(reader, query, mvcc.Latest)
+	require.False(t, answer.IsReaderRevoked)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, wire.Code_CODE_NOT_FOUND, result.Code) })
 }

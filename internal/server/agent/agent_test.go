@@ -74,6 +74,7 @@ func TestAgent(t *testing.T) {
 			"EventsAcrossWiderGrant":         f.testEventsAcrossWiderGrant,
 			"EventsOfReplacedVersions":       f.testEventsOfReplacedVersions,
 			"ScanIncludesGrantedScopes":      f.testScanIncludesGrantedScopes,
+			"GrantKeepsLastRotationTime":     f.testGrantKeepsLastRotationTime,
 			"ReaderCannotPatch":              f.testReaderCannotPatch,
 			"EventsOfGrantedPrefixes":        f.testEventsOfGrantedPrefixes,
 			"IdleTokenFileFollowsRevocation": f.testIdleTokenFileFollowsRevocation,

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 const subscribePath = "sys/events/subscribe/"
@@ -294,4 +295,18 @@ func BenchmarkEvents(b *testing.B) {
 			}
 		})
 	}
+}
+
+func (f *fixture) testGrantKeepsLastRotationTime(t *testing.T) {
+	f.Require(t, 200, "PUT", dataPath+"granted-static/billing", `{"data":{"username":"a","password":"p"}}`)
+	readRotationTime := func() string {
+		response := f.Require(t, 200, "GET", "database/static-creds/granted-static/billing", "")
+		return response.GetString(t, "data.last_vault_rotation")
+	}
+	expected := readRotationTime()
+	grant := client.Grant{Grantee: f.session.GetID(), Permission: client.PermissionRead}
+	_, err := f.session.Grant(endtoend.NewContext(t), "org1/default/granted-static/", grant)
+	require.NoError(t, err)
+	actual := readRotationTime()
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -267,4 +268,14 @@ func TestC2SilentOutageIsNoStallOfTransfer(t *testing.T) {
 	s.options.LinkBytesPerSecond = 100 * bytesPerMegabit
 	require.NoError(t, s.RunUntil(20*time.Second, func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }))
 	require.Equal(t, 1, manifestCount)
+}
+
+// The host does not reach the primary, so the backups forward the put over the slow links.
+func TestLargePutOnVerySlowLinksReplacesNoPrimary(t *testing.T) {
+	s := startClusterOnSlowLinks(t, 7)
+	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 2*bytesPerMegabit, 1000<<10
+	s.BlockClients(0)
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return write.IsDone }))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, s.GetStatus(1).View) })
 }

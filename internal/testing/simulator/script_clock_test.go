@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -145,4 +146,33 @@ func TestK4CertificateFromBeforeClockCorrectionIsDiscarded(t *testing.T) {
 	s.StepClock(stepped, -time.Hour)
 	require.NoError(t, s.RunFor(time.Second))
 	require.Equal(t, original.NotAfter, running.node.GetServingState().ActiveKey.NotAfter)
+}
+
+// measureWriteBehindOverdueWrite returns a put's latency after the Byzantine primary, whose clock is 14 s behind, has
+// proposed a write whose deadline is 12 s in the past. The clocks of two correct backups are clockLead ahead.
+func measureWriteBehindOverdueWrite(t *testing.T, clockLead time.Duration) time.Duration {
+	const primary, silent = 0, 6
+	options := buildLocalOptions(primary, silent)
+	options.MaxClockSkew = 30 * time.Second
+	s := startClusterWithOptions(t, options)
+	rewriteStatuses(s, options.Liars, func(_ int, status *wire.Status) {
+		status.RequestedView, status.DiskLatencyNs = status.View, int64(9*time.Second)
+	})
+	dropMessages(s, func(packet Packet) bool { return packet.From == silent && !isMessageKind(packet, "status") })
+	s.StepClock(primary, -14*time.Second)
+	s.StepClock(4, clockLead)
+	s.StepClock(5, clockLead)
+	require.NoError(t, s.RunFor(20*time.Second))
+	require.Equal(t, primary, s.GetPrimary())
+	s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, -12*time.Second)
+	require.NoError(t, s.RunFor(50*time.Millisecond))
+	startTime, write := s.now, s.Put(1)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	return s.now - startTime
+}
+
+func TestByzantinePrimaryStallsWritesBrieflyBesideSkewedClocks(t *testing.T) {
+	require.Less(t, measureWriteBehindOverdueWrite(t, 14*time.Second), time.Second)
+	latency := measureWriteBehindOverdueWrite(t, 21*time.Second)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, time.Second) })
 }

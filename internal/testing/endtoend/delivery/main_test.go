@@ -46,6 +46,7 @@ func TestCommands(t *testing.T) {
 			"RollbackAtVersionLimit": f.testRollbackAtVersionLimit, "UndoKeepsExpiry": f.testUndoKeepsExpiry,
 			"ReimportAfterGrant": f.testReimportAfterGrant, "ReimportLeavesAValue": f.testReimportAlwaysLeavesAValue,
 			"ImportDestroysItsInterimValue": f.testImportDestroysItsInterimValue,
+			"ReimportAfterEarlierGrant":     f.testReimportAfterEarlierReleasesGrant,
 			"RollbackToPrintedTime":         f.testRollbackToPrintedTime,
 			"ExitStatus":                    f.testExitStatusMatchesSavedWrites,
 			"RecreatedKey":                  f.testRestoreOfRecreatedKeyKeepsMetadata,

@@ -13,6 +13,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // listVersionValues returns the value of each retained version of key, or "removed".
@@ -101,4 +102,18 @@ func (f *fixture) testImportDestroysItsInterimValue(t *testing.T) {
 	require.Contains(t, importVault(0), fmt.Sprintf("marked as destroyed: %d", placeholderCount))
 	expected := slices.Concat([]string{"first"}, slices.Repeat([]string{"removed"}, placeholderCount), []string{"last"})
 	require.Equal(t, expected, f.listVersionValues(t, prefix+"key"))
+}
+
+func (f *fixture) testReimportAfterEarlierReleasesGrant(t *testing.T) {
+	const prefix, key = "org1/default/copied-import/", "org1/default/copied-import/key"
+	vault, importVault := f.startVault(t, prefix)
+	vault.storeKey("key", "", `{"value":"1"}`)
+	importVault(0)
+	// Like a first grant of v0.4.0, this leaves a copy without an import ID.
+	_, err := f.session.Commit(endtoend.NewContext(t), client.NewPut(key, []byte(`{"value":"1"}`)))
+	require.NoError(t, err)
+
+	vault.storeKey("key", "", `{"value":"1"}`, `{"value":"2"}`)
+	output := importVault(1)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "1 skipped") })
 }

@@ -5,12 +5,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func (c *cluster) stopCompanies(members ...int) {
@@ -44,7 +46,31 @@ func (c *cluster) saveImages(members ...int) (swapImages func()) {
 	}
 }
 
+// forkLog forks the log of members 5 and 6, calls a function on each side, and leaves only 0 to 4 running.
 // Three rolled-back companies exceed f, so they can fork the log of two that have missed a change of the member list.
+func (c *cluster) forkLog(extendCluster, extendFork func()) {
+	c.stopCompanies(5, 6)
+	swapImages := c.saveImages(0, 1, 2)
+	candidate, err := c.AddCompany()
+	require.NoError(c.t, err)
+	c.approveAddition(candidate.Index)
+	extendCluster()
+
+	c.stopCompanies(0, 1, 2, 3, 4)
+	swapImages()
+	c.startCompanies(0, 1, 2, 5, 6)
+	c.RequireCommand(5, "member", "rotate")
+	c.WaitForMembers("an epoch of the fork", []int{5, 6}, func(_ int, status client.MemberStatus) bool {
+		return status.Epoch > 0
+	})
+	extendFork()
+
+	// The forked members return last, or the three would learn of their images' votes and distrust their keys (C3).
+	c.stopCompanies(0, 1, 2, 5, 6)
+	swapImages()
+	c.startCompanies(0, 1, 2, 3, 4)
+}
+
 func TestC9ReplicasOnForkRecover(t *testing.T) {
 	const key = "org6/default/password"
 	for name, testCase := range map[string]struct {
@@ -64,26 +90,7 @@ func TestC9ReplicasOnForkRecover(t *testing.T) {
 			}
 			saved := endtoend.PutValue(t, c.OpenSession(5), key, []byte("old"))
 			c.WaitUntilExecuted(saved.Receipt.Sequence, endtoend.AllMembers...)
-			c.stopCompanies(5, 6)
-			swapImages := c.saveImages(0, 1, 2)
-			candidate, err := c.AddCompany()
-			require.NoError(t, err)
-			c.approveAddition(candidate.Index)
-			putValues("cluster", 3, "org4/default/password")
-
-			c.stopCompanies(0, 1, 2, 3, 4)
-			swapImages()
-			c.startCompanies(0, 1, 2, 5, 6)
-			c.RequireCommand(5, "member", "rotate")
-			c.WaitForMembers("an epoch of the fork", []int{5, 6}, func(_ int, status client.MemberStatus) bool {
-				return status.Epoch > 0
-			})
-			putValues("fork", 5, key)
-
-			// The forked members return last, or the three would learn of their images' votes and distrust their keys (C3).
-			c.stopCompanies(0, 1, 2, 5, 6)
-			swapImages()
-			c.startCompanies(0, 1, 2, 3, 4)
+			c.forkLog(func() { putValues("cluster", 3, "org4/default/password") }, func() { putValues("fork", 5, key) })
 			c.WaitUntilServing(0, 1, 2, 3, 4)
 			c.startCompanies(5, 6)
 			c.WaitUntilServing(endtoend.AllMembers...)
@@ -137,4 +144,28 @@ func TestM9SecondReplacementWaitsForTheFirst(t *testing.T) {
 	require.Contains(t, c.requireExitStatus(exitConflict, 0, replacement...), "org8 has yet to replace org7")
 	c.enterCluster(first)
 	c.RequireCommand(0, replacement...)
+}
+
+func TestC9ReplicaOnForkWithOwnMemberListRecovers(t *testing.T) {
+	const forked = 5
+	c := startCluster(t, endtoend.Options{})
+	c.forkLog(func() {}, func() {
+		for _, member := range []int{0, 1, 2, 5, 6} {
+			c.RequireCommand(member, "member", "remove", "org5")
+		}
+		require.Len(t, c.listVoters(), 6)
+		// The put needs both forked members' votes under the new list.
+		c.stopCompanies(2)
+		c.RequireCommand(forked, "kv", "put", "org6/default/password", "fork", "--timeout", "30s")
+		c.startCompanies(2)
+	})
+	// The session of WaitUntilServing may have followed the fork's list. This put needs all five running members.
+	endtoend.PutValue(t, c.OpenSession(3), "org4/default/password", []byte("cluster"))
+	c.startCompanies(forked, 6)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.Eventually(t, func() bool {
+			movedPaths, err := filepath.Glob(c.getPath(forked, "*/corrupt-*"))
+			return err == nil && len(movedPaths) > 0
+		}, 3*time.Second, 50*time.Millisecond, "member %d has not left the fork", forked)
+	})
 }
