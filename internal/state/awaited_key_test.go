@@ -86,34 +86,44 @@ func TestRevokedOrExpiredAuthorityCertifiesNoInterimKey(t *testing.T) {
 	}
 }
 
+// canRevokedAuthorityVote reports whether a revoked CA's interim key votes after an operator tried to unlist the CA.
+func canRevokedAuthorityVote(t *testing.T, revision rules.Revision, isRevokedAsLeafFirst bool) bool {
+	f := newFixture(t)
+	f.rules = revision
+	company := f.Companies[1]
+	fingerprint := pki.ComputeFingerprint(company.Issuer.Certificate)
+	pair, err := company.Root.IssueKeyPair(pki.RoleOperator, "other", company.GenerateKey(),
+		pki.NewValidity(f.now, time.Hour, time.Minute))
+	require.NoError(t, err)
+	var operator pkitest.Key
+	operator.Credential, err = membership.NewCredential(pair)
+	require.NoError(t, err)
+	revokeFingerprint := func(target wire.Digest, isLeaf bool, certificate []byte) {
+		revocation := buildRevokeFingerprint(target)
+		revocation.GetRevoke().IsLeaf, revocation.GetRevoke().Certificate = isLeaf, certificate
+		f.requireWrite(wire.Code_CODE_OK, operator, revocation)
+	}
+	if isRevokedAsLeafFirst {
+		revokeFingerprint(fingerprint, true, nil)
+	}
+	revokeFingerprint(fingerprint, false, company.Issuer.Certificate.Raw)
+	for index := 0; index < wire.MaxListedRevocationCount && !isRevokedAsLeafFirst; index++ {
+		f.advanceTime(time.Second)
+		revokeFingerprint(wire.Digest{1, byte(index)}, false, company.Issuer.Certificate.Raw)
+	}
+	interim := company.IssueInterimKey(f.revokeBothKeys(1), f.buildEpochClaim(), f.now)
+	return f.canVote(1, interim)
+}
+
+func TestStolenOperatorKeyCannotUnlistRevokedAuthorityUnderProtocolVersion1(t *testing.T) {
+	canVote := canRevokedAuthorityVote(t, rules.Base, false)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, canVote) })
+}
+
 func TestStolenOperatorKeyCannotUnlistRevokedAuthority(t *testing.T) {
 	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
 		for _, isRevokedAsLeafFirst := range []bool{false, true} {
-			f := newFixture(t)
-			f.rules = revision
-			company := f.Companies[1]
-			fingerprint := pki.ComputeFingerprint(company.Issuer.Certificate)
-			pair, err := company.Root.IssueKeyPair(pki.RoleOperator, "other", company.GenerateKey(),
-				pki.NewValidity(f.now, time.Hour, time.Minute))
-			require.NoError(t, err)
-			var operator pkitest.Key
-			operator.Credential, err = membership.NewCredential(pair)
-			require.NoError(t, err)
-			revokeFingerprint := func(target wire.Digest, isLeaf bool, certificate []byte) {
-				revocation := buildRevokeFingerprint(target)
-				revocation.GetRevoke().IsLeaf, revocation.GetRevoke().Certificate = isLeaf, certificate
-				f.requireWrite(wire.Code_CODE_OK, operator, revocation)
-			}
-			if isRevokedAsLeafFirst {
-				revokeFingerprint(fingerprint, true, nil)
-			}
-			revokeFingerprint(fingerprint, false, company.Issuer.Certificate.Raw)
-			for index := 0; index < wire.MaxListedRevocationCount && !isRevokedAsLeafFirst; index++ {
-				f.advanceTime(time.Second)
-				revokeFingerprint(wire.Digest{1, byte(index)}, false, company.Issuer.Certificate.Raw)
-			}
-			interim := company.IssueInterimKey(f.revokeBothKeys(1), f.buildEpochClaim(), f.now)
-			require.Equal(t, revision == rules.Base, f.canVote(1, interim),
+			require.Equal(t, revision == rules.Base, canRevokedAuthorityVote(t, revision, isRevokedAsLeafFirst),
 				"revision=%d isRevokedAsLeafFirst=%t", revision, isRevokedAsLeafFirst)
 		}
 	}

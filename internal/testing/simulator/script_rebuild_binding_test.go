@@ -7,32 +7,44 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+type bindingCheck func(binding *membership.Binding) (isAccepted bool)
+
+// prepareRebuild copies a member's store. startRebuild restarts the member on that copy, and drops messages to it.
+func prepareRebuild(t *testing.T, s *Simulation, rebuildingMember int) (startRebuild func() (bindingCheck, func())) {
+	rebuilding := s.machines[rebuildingMember]
+	earlierStore := rebuilding.disk.store.Clone()
+	return func() (bindingCheck, func()) {
+		waitForCode(t, s, s.RequestRotation(0), wire.Code_CODE_OK)
+		for range 3 { // The WAL loses the blocks after earlierStore's checkpoint.
+			writeUntilCheckpoint(t, s, 0)
+		}
+		s.Kill(rebuildingMember)
+		rebuilding.disk.store = earlierStore
+		_, allowMessages := dropMessages(s, func(packet Packet) bool { return packet.To == rebuildingMember })
+		s.Start(rebuildingMember)
+		waitUntil(t, s, func() bool { return hasNotice(s, rebuildingMember, node.NoticeStateDamaged, "C7") })
+		return func(binding *membership.Binding) bool {
+			rebuilding.process.handleEvent(node.PeerBound{Member: binding.Member, Binding: binding})
+			return s.GetStatus(rebuildingMember).Peers[binding.Member].IsBound
+		}, allowMessages
+	}
+}
 
 func TestRebuildingReplicaRefusesRevokedBinding(t *testing.T) {
 	const rebuildingMember, otherMember, revokedMember = 1, 2, 3
 	s := startClusterWithCheckpoint(t, fastScrub)
-	rebuilding := s.machines[rebuildingMember]
-	earlierStore, revoked := rebuilding.disk.store.Clone(), s.machines[revokedMember].process.binding
+	revoked := s.machines[revokedMember].process.binding
+	startRebuild := prepareRebuild(t, s, rebuildingMember)
 	s.Kill(revokedMember)
 	revokeBothKeys(t, s, revokedMember) // The state then no longer names the member's CA.
 	authority := &membership.Identity{Member: revokedMember}
 	authority.Fingerprints = revoked.Channel.Fingerprints[1:]
 	waitForCode(t, s, s.revokeCertificate(s.companies[revokedMember], authority), wire.Code_CODE_OK)
-	waitForCode(t, s, s.RequestRotation(0), wire.Code_CODE_OK)
-	for range 3 { // The WAL loses the blocks after earlierStore's checkpoint.
-		writeUntilCheckpoint(t, s, 0)
-	}
-	s.Kill(rebuildingMember)
-	rebuilding.disk.store = earlierStore
-	_, allowMessages := dropMessages(s, func(packet Packet) bool { return packet.To == rebuildingMember })
-	s.Start(rebuildingMember)
-	waitUntil(t, s, func() bool { return hasNotice(s, rebuildingMember, node.NoticeStateDamaged, "C7") })
-	isAccepted := func(binding *membership.Binding) bool {
-		rebuilding.process.handleEvent(node.PeerBound{Member: binding.Member, Binding: binding})
-		return s.GetStatus(rebuildingMember).Peers[binding.Member].IsBound
-	}
+	isAccepted, allowMessages := startRebuild()
 	require.False(t, isAccepted(revoked))
 
 	current := s.machines[otherMember].process.binding
@@ -47,4 +59,23 @@ func TestRebuildingReplicaRefusesRevokedBinding(t *testing.T) {
 	allowMessages()
 	waitUntil(t, s, func() bool { return s.GetStatus(rebuildingMember).IsVoting })
 	require.Empty(t, s.GetNotices(node.NoticeRecoveryStarted))
+}
+
+func TestRebuildingReplicaRefusesBindingUnderNewerRevokedAuthority(t *testing.T) {
+	const rebuildingMember, revokedMember = 1, 3
+	s := startClusterWithCheckpoint(t, fastScrub)
+	startRebuild := prepareRebuild(t, s, rebuildingMember)
+	binding, fingerprint := *s.machines[revokedMember].process.binding, wire.Digest{1}
+	channel := &membership.Identity{Member: revokedMember, Identity: binding.Channel.Identity}
+	channel.RootSigned = &wire.RootSigned{Fingerprint: fingerprint[:], NotBeforeS: channel.RootSigned.NotBeforeS + 1}
+	channel.Fingerprints = []wire.Digest{channel.Fingerprints[0], fingerprint}
+	binding.Channel = channel
+	authority := &membership.Identity{Member: revokedMember}
+	authority.Fingerprints = channel.Fingerprints[1:]
+	waitForCode(t, s, s.revokeCertificate(s.companies[revokedMember], authority), wire.Code_CODE_OK)
+	s.Kill(revokedMember)
+	checkBinding, _ := startRebuild()
+	require.False(t, s.GetStatus(rebuildingMember).Peers[revokedMember].IsBound)
+	isAccepted := checkBinding(&binding)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isAccepted) })
 }
