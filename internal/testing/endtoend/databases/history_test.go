@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // prepareRollback returns the operations that return the key and the record of rotation to their current values.
@@ -59,6 +61,30 @@ func (f *fixture) testDeleteKeepsEditedFields(t *testing.T) {
 	require.Equal(t, edited, string(f.readSecret(t, rotation.Key).Value))
 	_, err := f.session.GetVersion(endtoend.NewContext(t), rotation.Key, deletedVersion)
 	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func (f *fixture) testDeletedValueStaysUnreadable(t *testing.T) {
+	rotation := buildCommandRotation("stays-deleted", "", "")
+	f.rotateOnce(t, rotation)
+	f.commitOperations(t, client.NewDelete(rotation.Key))
+	watcher, err := f.session.Watch(endtoend.NewContext(t), rotation.Key, client.WatchOptions{})
+	require.NoError(t, err)
+	defer watcher.Close()
+	f.rotateOnce(t, rotation)
+	// The deleted value is readable if a write before the publication undeletes it.
+	var changes []client.Change
+	isPut := func(change client.Change) bool { return change.Kind == client.ChangePut }
+	for !slices.ContainsFunc(changes, isPut) {
+		batch, err := watcher.Next(endtoend.NewContext(t))
+		require.NoError(t, err)
+		changes = append(changes, batch...)
+	}
+	publication := changes[slices.IndexFunc(changes, isPut)]
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		for _, change := range changes {
+			require.False(t, change.Kind == client.ChangeUndelete && change.Sequence < publication.Sequence)
+		}
+	})
 }
 
 func (f *fixture) testDestroyedValueIsRotated(t *testing.T) {
