@@ -22,10 +22,13 @@ import (
 // a wrap of that key (S3, S6). This file derives both from the stored values and wraps. A value or data key that the
 // owner cannot decrypt either is no gap: any writer can store one, and no grant can repair it.
 
+// digestBatchSize limits the rate cost of a wrap digest query to that of a list page, for which maxRateWait suffices.
+const digestBatchSize = 64
+
 // FindIncompleteGrants returns those of grants, a result of ListGrants, whose grantees cannot decrypt every live value
 // that they may read. It reads the current ciphertext of each key under a grant on a prefix or key, and the digests of
 // other companies' wraps. In a namespace that the session does not administer, it relies on ScopedGrant.IsIncomplete.
-// batchTimeout, if not 0, bounds each batch of reads.
+// batchTimeout, if not 0, bounds each batch of reads, excluding its wait for the company's request rate.
 func (s *Session) FindIncompleteGrants(
 	ctx context.Context, grants []ScopedGrant, batchTimeout time.Duration,
 ) ([]ScopedGrant, error) {
@@ -68,9 +71,24 @@ func (s *Session) newGapFinder(batchTimeout time.Duration) gapFinder {
 }
 
 func (f gapFinder) runBatch(ctx context.Context, run func(ctx context.Context) error) error {
-	ctx, cancel := applyOptionalTimeout(ctx, f.batchTimeout)
-	defer cancel()
-	return f.retries.RunRequest(ctx, 0, ErrRateLimited, func() error { return run(ctx) })
+	return runBatchWithinRate(ctx, f.retries, f.batchTimeout, run)
+}
+
+// collectScopes returns all results of ListScopes. Each page is one batch.
+func (f gapFinder) collectScopes(ctx context.Context, scope string) (scopes []string, _ error) {
+	for inner, err := range iteratePages("", func(after string) (page Page, _ error) {
+		err := f.runBatch(ctx, func(ctx context.Context) (err error) {
+			page, err = f.session.readScopePage(ctx, scope, after)
+			return err
+		})
+		return page, err
+	}) {
+		if err != nil {
+			return nil, fmt.Errorf("list the scopes: %w", err)
+		}
+		scopes = append(scopes, inner)
+	}
+	return scopes, nil
 }
 
 func (f gapFinder) readQuery(ctx context.Context, scope string, query *wire.Query) (result *wire.QueryResult, _ error) {
@@ -164,15 +182,13 @@ func (f gapFinder) hasOuterValue(ctx context.Context, scope string) (bool, error
 
 // listCompaniesWithGap returns those of companies that lack a wrap in scope, or in a scope inside it.
 func (f gapFinder) listCompaniesWithGap(ctx context.Context, scope string, companies []string) ([]string, error) {
-	var scopes, found []string
-	if err := f.runBatch(ctx, func(ctx context.Context) (err error) {
-		scopes, err = f.session.collectScopes(ctx, scope)
-		return err
-	}); err != nil {
+	scopes, err := f.collectScopes(ctx, scope)
+	if err != nil {
 		return nil, err
 	}
 	var mutex sync.Mutex
-	err := runForScopes(ctx, scopes, func(ctx context.Context, inner string) error {
+	var found []string
+	err = runForScopes(ctx, scopes, func(ctx context.Context, inner string) error {
 		unwrapped, err := f.listUnwrappedCompanies(ctx, inner, companies)
 		if errors.Is(err, ErrNotFound) { // The scope was deleted.
 			return nil
@@ -222,7 +238,7 @@ func (f gapFinder) listUnwrappedCompanies(ctx context.Context, scope string, com
 // lacksWrap reports whether company has no wrap of one of versions. It assumes that the owner can unwrap that one if
 // its issuer gives no answer.
 func (f gapFinder) lacksWrap(ctx context.Context, scope, company string, versions []uint64) (bool, error) {
-	for batch := range slices.Chunk(versions, wire.MaxPageCount) {
+	for batch := range slices.Chunk(versions, digestBatchSize) {
 		query := &wire.WrapDigestsQuery{Namespace: scope, Company: company, Versions: batch}
 		result, err := f.readQuery(ctx, scope, &wire.Query{Kind: &wire.Query_WrapDigests{WrapDigests: query}})
 		if err != nil {

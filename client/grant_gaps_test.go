@@ -17,13 +17,20 @@ import (
 
 // buildOwnPlan is `access diff` of the output of `access export`.
 func (c *testCluster) buildOwnPlan(session *client.Session) *accessfile.Plan {
+	plan := c.buildUncheckedPlan(session)
+	_, err := plan.AddIncompleteGrants(c.ctx, session, testTimeout)
+	require.NoError(c.t, err)
+	return plan
+}
+
+// buildUncheckedPlan is buildOwnPlan without the search for gaps.
+func (c *testCluster) buildUncheckedPlan(session *client.Session) *accessfile.Plan {
 	current, err := accessfile.ReadCompany(c.ctx, session)
 	require.NoError(c.t, err)
 	content, err := accessfile.Encode(current, accessfile.ListCompanies(c.trust))
 	require.NoError(c.t, err)
 	file, err := accessfile.Parse(content, "org1", accessfile.ListCompanies(c.trust))
 	require.NoError(c.t, err)
-	require.NoError(c.t, file.MarkIncompleteGrants(c.ctx, session, current, testTimeout))
 	plan, err := file.BuildPlan(current, false, time.Now())
 	require.NoError(c.t, err)
 	return plan

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -57,23 +56,19 @@ func (s *Session) writeAccessChange(ctx context.Context, namespace string, batch
 // scopes and in those inside it.
 func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[string][]string, batchTimeout time.Duration) error {
 	var mutex sync.Mutex
-	inherited := map[string][]string{}
+	inherited, finder := map[string][]string{}, s.newGapFinder(batchTimeout)
 	err := runForScopes(ctx, slices.Collect(maps.Keys(companiesByScope)), func(ctx context.Context, scope string) error {
 		companies := slices.Compact(slices.Sorted(slices.Values(companiesByScope[scope])))
 		if slices.Equal(companies, []string{s.company}) { // The owner has every wrap.
 			return nil
 		}
-		ctx, cancel := applyOptionalTimeout(ctx, batchTimeout)
-		defer cancel()
-		return connpool.NewRetryGate().RunRequest(ctx, 0, ErrRateLimited, func() error {
-			scopes, err := s.collectScopes(ctx, scope)
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, inner := range scopes {
-				inherited[inner] = append(inherited[inner], companies...)
-			}
-			return err
-		})
+		scopes, err := finder.collectScopes(ctx, scope)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, inner := range scopes {
+			inherited[inner] = append(inherited[inner], companies...)
+		}
+		return err
 	})
 	// A scope's recipient must stay incomplete until the scopes inside it have their wraps.
 	for _, scopes := range groupInnermostFirst(maps.Keys(inherited)) {
@@ -88,17 +83,6 @@ func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[s
 		return fmt.Errorf("%w: the change is saved, but earlier values may be unreadable for the grantee; repeat it, or rewrap the namespace: %v", ErrOutcomeUnknown, err)
 	}
 	return nil
-}
-
-// collectScopes returns all results of ListScopes.
-func (s *Session) collectScopes(ctx context.Context, scope string) (scopes []string, err error) {
-	for inner, err := range s.ListScopes(ctx, scope) {
-		if err != nil {
-			return nil, fmt.Errorf("list the scopes: %w", err)
-		}
-		scopes = append(scopes, inner)
-	}
-	return scopes, nil
 }
 
 // groupInnermostFirst puts each scope in a later group than all scopes inside it.

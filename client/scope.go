@@ -29,6 +29,9 @@ const (
 	copyRequestCount = 3
 	// minRequestsPerSecond is the lowest quota.
 	minRequestsPerSecond = 10
+	// maxRateWait bounds the retries of one batch while the call's other batches are held. At minRequestsPerSecond, one
+	// list page exhausts the rate for 6.4 s, and the replicas' token buckets can refill at different times.
+	maxRateWait = time.Minute
 )
 
 var errValuePredatesGrant = fmt.Errorf("%w: the value predates the grant, which its owner must repeat", ErrDataKey)
@@ -37,16 +40,18 @@ var errValuePredatesGrant = fmt.Errorf("%w: the value predates the grant, which 
 // company, these are its namespaces, and the prefixes and keys that have had a grant.
 func (s *Session) ListScopes(ctx context.Context, scope string) iter.Seq2[string, error] {
 	return iteratePages("", func(after string) (Page, error) {
-		prefix, err := NormalizeScope(scope)
-		if err != nil {
-			return Page{}, err
-		}
-		company, _, _ := strings.Cut(prefix, "/")
-		query := &wire.NamespaceListQuery{Company: company, After: after, IncludesScopes: true, Prefix: prefix}
-		return retryLaterPage(ctx, after, 0, func() (Page, error) {
-			return s.readPage(ctx, scope, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: query}})
-		})
+		return retryLaterPage(ctx, after, 0, func() (Page, error) { return s.readScopePage(ctx, scope, after) })
 	})
+}
+
+func (s *Session) readScopePage(ctx context.Context, scope, after string) (Page, error) {
+	prefix, err := NormalizeScope(scope)
+	if err != nil {
+		return Page{}, err
+	}
+	company, _, _ := strings.Cut(prefix, "/")
+	query := &wire.NamespaceListQuery{Company: company, After: after, IncludesScopes: true, Prefix: prefix}
+	return s.readPage(ctx, scope, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: query}})
 }
 
 func buildScopeCreation(scope string) *wire.Operation {
@@ -174,9 +179,23 @@ func (r *reencryption) saveValues(ctx context.Context) error {
 }
 
 func (r *reencryption) runBatch(ctx context.Context, run func(ctx context.Context) error) error {
-	ctx, cancel := applyOptionalTimeout(ctx, r.batchTimeout)
-	defer cancel()
-	return r.retries.RunRequest(ctx, 0, ErrRateLimited, func() error { return run(ctx) })
+	return runBatchWithinRate(ctx, r.retries, r.batchTimeout, run)
+}
+
+// runBatchWithinRate repeats run while it exceeds the company's request rate. batchTimeout, if not 0, bounds each
+// attempt. It excludes the wait for retries, whose duration depends on the quota and on the other scopes' batches.
+func runBatchWithinRate(
+	ctx context.Context, retries connpool.RetryGate, batchTimeout time.Duration, run func(ctx context.Context) error,
+) error {
+	var retryTimeout time.Duration
+	if batchTimeout != 0 {
+		retryTimeout = max(batchTimeout, maxRateWait)
+	}
+	return retries.RunRequest(ctx, retryTimeout, ErrRateLimited, func() error {
+		ctx, cancel := applyOptionalTimeout(ctx, batchTimeout)
+		defer cancel()
+		return run(ctx)
+	})
 }
 
 // computeBatchSize fits a batch's reads into one second of the company's request rate. A larger batch could exceed the

@@ -87,9 +87,6 @@ func buildAccessPlan(
 	if err != nil {
 		return nil, err
 	}
-	if err := file.MarkIncompleteGrants(call.command.Context(), session, current, call.timeout); err != nil {
-		return nil, err
-	}
 	plan, err := file.BuildPlan(current, removesOmitted, time.Now())
 	if err != nil {
 		return nil, addHint(newUsageError("%s: %w", path, err), hint)
@@ -98,20 +95,33 @@ func buildAccessPlan(
 }
 
 func applyPlan(session *client.Session, call *invocation, plan *accessfile.Plan) error {
-	if err := printPlan(session, call, plan); err != nil || plan.CountChanges() == 0 {
+	ctx, hasStarted := call.command.Context(), false
+	lateGrants, err := plan.Apply(ctx, session, call.timeout, func() error {
+		if err := printPlan(session, call, plan); err != nil || plan.CountChanges() == 0 {
+			return err
+		}
+		err := plan.CheckPermissions(ctx, session, call.timeout)
+		hasStarted = err == nil
+		return err
+	})
+	if !hasStarted {
 		return err
 	}
-	if err := plan.CheckPermissions(call.command.Context(), session, call.timeout); err != nil {
-		return err
-	}
-	if err := session.ChangeAccess(call.command.Context(), plan.BuildChange(call.timeout)); err != nil {
+	if err != nil {
 		return addHint(err, "A part of the plan may be applied. Correct that cause and run the command again.")
+	}
+	for _, grant := range lateGrants {
+		fmt.Fprintf(call.command.ErrOrStderr(), "Repaired the grant of %s to %s, who could not decrypt some values\n",
+			grant.Scope, listCompanies(session).ShortenGrantee(grant.Grantee))
 	}
 	fmt.Fprintln(call.command.ErrOrStderr(), "Applied the plan")
 	return nil
 }
 
 func reportDifference(session *client.Session, call *invocation, plan *accessfile.Plan) error {
+	if _, err := plan.AddIncompleteGrants(call.command.Context(), session, call.timeout); err != nil {
+		return err
+	}
 	if err := printPlan(session, call, plan); err != nil || plan.CountChanges() == 0 {
 		return err
 	}

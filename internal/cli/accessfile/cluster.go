@@ -10,11 +10,12 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 )
 
 // CanAudit reports whether session sees all grants of its company. The cluster hides the others without an error.
 func CanAudit(ctx context.Context, session *client.Session) (bool, error) {
-	permissions, err := session.GetPermissions(ctx, session.GetCompany())
+	permissions, err := getPermissions(ctx, session, session.GetCompany())
 	return permissions&client.PermissionAudit != 0, err
 }
 
@@ -26,7 +27,7 @@ func ReadCompany(ctx context.Context, session *client.Session) (access Access, e
 		}
 		access.Namespaces = append(access.Namespaces, namespace)
 	}
-	access.Grants, err = session.ListGrants(ctx, client.GrantFilter{Scope: session.GetCompany()})
+	access.Grants, err = listGrants(ctx, session, session.GetCompany())
 	return access, err
 }
 
@@ -49,7 +50,7 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 		if err := requireAdministrator(ctx, session, namespace); err != nil {
 			return Access{}, err
 		}
-		grants, err := session.ListGrants(ctx, client.GrantFilter{Scope: namespace})
+		grants, err := listGrants(ctx, session, namespace)
 		if err != nil {
 			return Access{}, err
 		}
@@ -58,27 +59,68 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 	return access, nil
 }
 
-// MarkIncompleteGrants sets IsIncomplete in those grants of current that the file has, and whose grantees cannot
-// decrypt every value that they may read. batchTimeout, if not 0, bounds each batch of reads.
-func (f *File) MarkIncompleteGrants(
-	ctx context.Context, session *client.Session, current Access, batchTimeout time.Duration,
-) error {
-	var grants []client.ScopedGrant
-	indexes := map[grantID]int{}
-	for index, grant := range current.Grants {
-		if _, isInFile := f.grantLines[getGrantID(grant)]; isInFile {
-			grants, indexes[getGrantID(grant)] = append(grants, grant), index
+// readWithinRate repeats read while it exceeds the company's request rate, until ctx ends. Under a low quota, the
+// previous list page has exhausted that rate.
+func readWithinRate[Result any](ctx context.Context, read func() (Result, error)) (result Result, err error) {
+	err = connpool.NewRetryGate().RunRequest(ctx, 0, client.ErrRateLimited, func() (err error) {
+		result, err = read()
+		return err
+	})
+	return result, err
+}
+
+func listGrants(ctx context.Context, session *client.Session, scope string) ([]client.ScopedGrant, error) {
+	return readWithinRate(ctx, func() ([]client.ScopedGrant, error) {
+		return session.ListGrants(ctx, client.GrantFilter{Scope: scope})
+	})
+}
+
+func getPermissions(ctx context.Context, session *client.Session, scope string) (client.Permission, error) {
+	return readWithinRate(ctx, func() (client.Permission, error) { return session.GetPermissions(ctx, scope) })
+}
+
+// AddIncompleteGrants searches the grants that the plan leaves unchanged for those whose grantees cannot decrypt every
+// value that they may read. It appends them to p.IncompleteGrants, and returns them. batchTimeout, if not 0, bounds
+// each batch of reads.
+func (p *Plan) AddIncompleteGrants(
+	ctx context.Context, session *client.Session, batchTimeout time.Duration,
+) ([]client.ScopedGrant, error) {
+	incomplete, err := session.FindIncompleteGrants(ctx, p.uncheckedGrants, batchTimeout)
+	if err != nil {
+		return nil, fmt.Errorf("search for grants whose grantees cannot decrypt: %w", err)
+	}
+	p.IncompleteGrants, p.uncheckedGrants = append(p.IncompleteGrants, incomplete...), nil
+	return incomplete, nil
+}
+
+// Apply calls beforeChange, makes the plan's changes unless that fails, and repairs the incomplete grants. A withdrawal
+// of access never waits for AddIncompleteGrants: if the plan removes or changes a grant, the search follows the
+// changes, and lateGrants are its result, which beforeChange has not seen.
+func (p *Plan) Apply(
+	ctx context.Context, session *client.Session, batchTimeout time.Duration, beforeChange func() error,
+) (lateGrants []client.ScopedGrant, err error) {
+	if mayWithdrawAccess := len(p.RemovedGrants)+len(p.ChangedGrants) > 0; !mayWithdrawAccess {
+		if _, err := p.AddIncompleteGrants(ctx, session, batchTimeout); err != nil {
+			return nil, err
 		}
 	}
-	incomplete, err := session.FindIncompleteGrants(ctx, grants, batchTimeout)
-	for _, grant := range incomplete {
-		current.Grants[indexes[getGrantID(grant)]].IsIncomplete = true
+	if err := beforeChange(); err != nil || p.CountChanges() == 0 {
+		return nil, err
 	}
-	return err
+	if err := session.ChangeAccess(ctx, p.BuildChange(batchTimeout)); err != nil {
+		return nil, err
+	}
+	if lateGrants, err = p.AddIncompleteGrants(ctx, session, batchTimeout); err == nil {
+		err = session.ChangeAccess(ctx, client.AccessChange{CompleteGrants: lateGrants, BatchTimeout: batchTimeout})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the plan is applied, but an unchanged grant may be incomplete: %w", err)
+	}
+	return lateGrants, nil
 }
 
 func requireAdministrator(ctx context.Context, session *client.Session, namespace string) error {
-	permissions, err := session.GetPermissions(ctx, namespace)
+	permissions, err := getPermissions(ctx, session, namespace)
 	if err == nil && permissions&client.PermissionAdmin == 0 {
 		return fmt.Errorf("%w: %s does not have the permission admin on %s", client.ErrDenied, session.GetID(), namespace)
 	}

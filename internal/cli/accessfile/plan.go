@@ -23,6 +23,8 @@ type Plan struct {
 	KeptGrants []client.ScopedGrant `json:"kept_grants,omitempty"`
 	// ExpiredGrants are those in the file whose expiry time has passed.
 	ExpiredGrants []client.ScopedGrant `json:"expired_grants,omitempty"`
+	// uncheckedGrants match the file and have no stored flag IsIncomplete. AddIncompleteGrants searches them for gaps.
+	uncheckedGrants []client.ScopedGrant
 }
 
 // GrantChange replaces a grant's permission or expiry time.
@@ -68,6 +70,8 @@ func (f *File) BuildPlan(current Access, removesOmitted bool, now time.Time) (*P
 			plan.ChangedGrants = append(plan.ChangedGrants, GrantChange{ScopedGrant: grant, Previous: previous.Grant})
 		case previous.IsIncomplete:
 			plan.IncompleteGrants = append(plan.IncompleteGrants, grant)
+		default:
+			plan.uncheckedGrants = append(plan.uncheckedGrants, grant)
 		}
 	}
 	return plan, f.checkAddedGrants(plan.AddedGrants, current.Grants, hasNamespace)
