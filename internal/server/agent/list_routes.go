@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 )
 
 // maxListBytes bounds one response, which is built whole so that a failure cannot truncate it.
@@ -92,8 +93,10 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 		// The slash changes the order: "a" < "a-b", but "a-b/" < "a/".
 		targets := slices.Concat(slices.Collect(maps.Values(targetsByNamespace))...)
 		slices.Sort(targets)
-		listedTarget := ""
-		for _, target := range slices.Compact(targets) {
+		targets = slices.Compact(targets)
+		for listedTarget := ""; len(targets) > 0; {
+			target := targets[0]
+			targets = targets[1:]
 			if isCovered(target, listedTarget) {
 				continue
 			}
@@ -112,6 +115,10 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 			for name, err := range c.iterateTarget(target, options) {
 				if isFirst && errors.Is(err, client.ErrDenied) { // A grant inside it may still allow reads.
 					listedTarget = previousTarget
+					if targets, err = c.addInnerTargets(targets, target); err != nil {
+						yield("", err)
+						return
+					}
 					break
 				}
 				if errors.Is(err, client.ErrNotFound) { // The key is absent, or the namespace was deleted meanwhile.
@@ -123,6 +130,25 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 			}
 		}
 	}
+}
+
+// addInnerTargets adds to the sorted targets the scopes inside deniedTarget that the session may read now, because a
+// narrower grant may have replaced the one on deniedTarget. It returns ErrDenied if the certificate is refused.
+func (c *call) addInnerTargets(targets []string, deniedTarget string) ([]string, error) {
+	c.restartTimeout()
+	var grants []client.ScopedGrant
+	err := connpool.NewRetryGate().RunRequest(c.ctx, 0, client.ErrRateLimited, func() (err error) {
+		grants, err = c.session.ListGrants(c.ctx, client.GrantFilter{Scope: deniedTarget})
+		return err
+	})
+	for _, grant := range grants {
+		isInner := grant.Scope != deniedTarget && isCovered(grant.Scope, deniedTarget)
+		index, isPresent := slices.BinarySearch(targets, grant.Scope)
+		if isInner && !isPresent && grant.Permission&client.PermissionRead != 0 {
+			targets = slices.Insert(targets, index, grant.Scope)
+		}
+	}
+	return targets, err
 }
 
 // findUsableNamespace returns the prefix of target's namespace, or "" if that does not follow after, or if target lies

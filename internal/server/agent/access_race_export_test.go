@@ -1,0 +1,36 @@
+package agent
+
+import (
+	"context"
+	"iter"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"time"
+
+	"github.com/rivenmoor/heptad/client"
+)
+
+// ScanCompany yields the names of a SCAN of the mount of session's company.
+func ScanCompany(ctx context.Context, session *client.Session, timeout time.Duration) iter.Seq2[string, error] {
+	scan := &call{
+		agent: &Agent{config: Config{Timeout: timeout}}, session: session, mount: mount{target: session.GetCompany()},
+		ctx: ctx, request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil),
+	}
+	return scan.iterateCompany(client.ListOptions{IsRecursive: true})
+}
+
+// PollFeedAfterChange starts a feed, calls change, and returns the result of the feed's first poll as pollErr.
+func PollFeedAfterChange(
+	ctx context.Context, session *client.Session, timeout time.Duration, change func(),
+) (pollErr, startErr error) {
+	budget := watchBudget{workloadCount: new(atomic.Int64), agentCount: new(atomic.Int64)}
+	feed := newChangeFeed(ctx, session, timeout, budget)
+	defer feed.close()
+	if err := feed.addWatches(client.Cursor{}); err != nil {
+		return nil, err
+	}
+	cursor, _ := feed.getCursor()
+	change()
+	return feed.pollAccess(cursor), nil
+}

@@ -1,0 +1,61 @@
+package agent_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/server/agent"
+	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+)
+
+func TestScanFollowsGrantThatIsNarrowedMeanwhile(t *testing.T) {
+	t.Parallel()
+	cluster := endtoend.StartCluster(t, endtoend.Options{})
+	operator, issuerAddress := cluster.OpenSession(0), cluster.Companies[0].IssuerAddress
+	token, err := operator.CreateEnrollmentToken(endtoend.NewContext(t), "scanner", endtoend.OperationTimeout)
+	require.NoError(t, err)
+	credential, err := client.Enroll(endtoend.NewContext(t), operator.GetClient().GetTrust(), issuerAddress, token)
+	require.NoError(t, err)
+	scanner, err := operator.GetClient().NewSession(
+		client.SessionConfig{Credential: credential, IssuerAddress: issuerAddress})
+	require.NoError(t, err)
+	grant := client.Grant{Grantee: scanner.GetID(), Permission: client.PermissionRead}
+	for _, namespace := range []string{"org1/first", "org1/web", "org1/workers"} {
+		_, err := operator.CreateNamespace(endtoend.NewContext(t), namespace, grant)
+		require.NoError(t, err)
+		endtoend.PutValue(t, operator, namespace+"/app/key", nil)
+	}
+	endtoend.PutValue(t, operator, "org1/web/hidden", nil)
+
+	var names []string
+	for name, err := range agent.ScanCompany(t.Context(), scanner, endtoend.OperationTimeout) {
+		require.NoError(t, err)
+		if names = append(names, name); len(names) == 1 {
+			require.NoError(t, operator.ChangeAccess(endtoend.NewContext(t), client.AccessChange{
+				SetGrants:    []client.ScopedGrant{{Scope: "org1/web/app/", Grant: grant}},
+				RemoveGrants: []client.ScopedGrant{{Scope: "org1/web", Grant: grant}},
+			}))
+		}
+	}
+	require.Equal(t, []string{"org1/first/app/key", "org1/web/app/key", "org1/workers/app/key"}, names)
+}
+
+func TestFeedEndsAfterDeletionOfUnwatchedNamespace(t *testing.T) {
+	t.Parallel()
+	const namespace = "org1/temporary"
+	operator := endtoend.StartCluster(t, endtoend.Options{}).OpenSession(0)
+	pollErr, startErr := agent.PollFeedAfterChange(t.Context(), operator, endtoend.OperationTimeout, func() {
+		_, err := operator.CreateNamespace(endtoend.NewContext(t), namespace)
+		require.NoError(t, err)
+		endtoend.PutValue(t, operator, namespace+"/key", nil)
+		_, err = operator.Purge(endtoend.NewContext(t), namespace+"/key")
+		require.NoError(t, err)
+		_, err = operator.DeleteNamespace(endtoend.NewContext(t), namespace)
+		require.NoError(t, err)
+	})
+	require.NoError(t, startErr)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, pollErr, client.ErrNotFound) })
+}
