@@ -95,7 +95,7 @@ func TestPlanRemovesOmittedGrantsOnlyOnRequest(t *testing.T) {
 	require.Equal(t, &Plan{
 		CreatedNamespaces: []string{"org1/new"}, AddedGrants: file.Grants[4:], ExpiredGrants: file.Grants[3:4],
 		ChangedGrants: []GrantChange{{file.Grants[1], current.Grants[1].Grant}, {file.Grants[2], current.Grants[2].Grant}},
-		RemovedGrants: current.Grants[3:4], KeptGrants: current.Grants[4:],
+		RemovedGrants: current.Grants[3:4], KeptGrants: current.Grants[4:], uncheckedGrants: file.Grants[:1],
 	}, plan)
 	plan, err = file.BuildPlan(current, true, now)
 	require.NoError(t, err)
