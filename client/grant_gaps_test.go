@@ -194,3 +194,19 @@ func TestGapThatCannotBeClosedPreventsNoRemoval(t *testing.T) {
 	_, err := reader.Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrDenied)
 }
+
+func TestAccessApplyWithholdsValueThatGranteeHasUndeleted(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, grantee, key := c.openOperator(0), c.openWorkload(1), testScope+"a"
+	c.putNames(owner, key)
+	c.requireWritten(owner.Delete(c.ctx, key))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+	c.requireWritten(grantee.Undelete(c.ctx, key))
+	_, err := grantee.Get(c.ctx, key)
+	require.ErrorIs(t, err, client.ErrDenied)
+
+	require.NoError(t, owner.ChangeAccess(c.ctx, c.buildOwnPlan(owner).BuildChange(0)))
+	_, err = grantee.Get(c.ctx, key)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+}
