@@ -16,7 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// decryptionConcurrency is the number of batches of data keys that one read has in flight.
+// decryptionConcurrency is the number of data key batches or scope checks that one read has in flight.
 const decryptionConcurrency = 4
 
 // encryptedResult has no Value until decryptResults has run.
@@ -72,8 +72,9 @@ func convertEncryptedValues(keys []string, answer connpool.ReadResult) ([]*encry
 }
 
 // decryptResults sets the Value or the Err of each result that has a value. It asks the issuer for the data keys
-// in batches. timeout, if not 0, bounds each batch.
+// in batches. timeout, if not 0, bounds each batch and each read of authorizeResults.
 func (s *Session) decryptResults(ctx context.Context, results []*encryptedResult, batchSize int, timeout time.Duration) {
+	s.authorizeResults(ctx, results, timeout) // Otherwise decryptValue sends up to one read per result.
 	byDataKey := map[issuerapi.DataKeyName][]*encryptedResult{}
 	for _, result := range results {
 		if result.Err == nil {

@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -58,9 +62,60 @@ func mayPredateGrant(value *wire.KeyValue) bool {
 // authorizeValue returns ErrDenied unless the session may decrypt value with a data key of scope. The cache of data
 // keys is shared, so the issuer is not asked for each session (S6).
 func (s *Session) authorizeValue(ctx context.Context, scope string, value *wire.KeyValue) error {
-	if !mayPredateGrant(value) || s.scopeAuthorizations.getSequence(scope) >= value.GetChangeSequence() {
+	if !s.needsAuthorization(scope, value) {
 		return nil
 	}
+	return s.authorizeScope(ctx, scope, value.GetChangeSequence())
+}
+
+func (s *Session) needsAuthorization(scope string, value *wire.KeyValue) bool {
+	return mayPredateGrant(value) && s.scopeAuthorizations.getSequence(scope) < value.GetChangeSequence()
+}
+
+// authorizeResults sets the Err of each result for which authorizeValue would fail, with one read per scope. timeout,
+// if not 0, bounds each read. After one has timed out, the remaining scopes get its error without a read.
+func (s *Session) authorizeResults(ctx context.Context, results []*encryptedResult, timeout time.Duration) {
+	byScope, maxSequences := map[string][]*encryptedResult{}, map[string]uint64{}
+	for _, result := range results {
+		if result.Err != nil {
+			continue
+		}
+		if scope := result.getDataKeyName().Namespace; s.needsAuthorization(scope, result.value) {
+			byScope[scope] = append(byScope[scope], result)
+			maxSequences[scope] = max(maxSequences[scope], result.value.GetChangeSequence())
+		}
+	}
+	var timeoutErr atomic.Pointer[error]
+	authorizeWithTimeout := func(scope string) error {
+		if err := timeoutErr.Load(); err != nil {
+			return *err
+		}
+		ctx, cancel := applyOptionalTimeout(ctx, timeout)
+		defer cancel()
+		err := s.authorizeScope(ctx, scope, maxSequences[scope])
+		if errors.Is(err, ErrDataKey) && ctx.Err() != nil {
+			timeoutErr.Store(&err)
+		}
+		return err
+	}
+	var reads errgroup.Group
+	reads.SetLimit(decryptionConcurrency)
+	for scope, scopeResults := range byScope {
+		reads.Go(func() error {
+			if err := authorizeWithTimeout(scope); err != nil {
+				for _, result := range scopeResults {
+					result.Err = fmt.Errorf("%s: %w", result.Key, err)
+				}
+			}
+			return nil
+		})
+	}
+	_ = reads.Wait() // The errors are in the results.
+}
+
+// authorizeScope checks and records the session's access to scope. A verified read must already have returned
+// changeSequence, so that the check follows that block.
+func (s *Session) authorizeScope(ctx context.Context, scope string, changeSequence uint64) error {
 	switch err := s.checkScopeAccess(ctx, scope); {
 	case errors.Is(err, ErrDenied):
 		return deniedScopeError(scope)
@@ -69,7 +124,7 @@ func (s *Session) authorizeValue(ctx context.Context, scope string, value *wire.
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrDataKey, err)
 	}
-	s.scopeAuthorizations.addSequence(scope, value.GetChangeSequence())
+	s.scopeAuthorizations.addSequence(scope, changeSequence)
 	return nil
 }
 

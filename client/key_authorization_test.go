@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -51,6 +52,48 @@ func TestCachedDataKeyDecryptsNothingOutsideCallersGrants(t *testing.T) {
 	snapshot, err := inner.ReadSnapshot(c.ctx, testScope, client.SnapshotOptions{})
 	require.ErrorIs(t, err, client.ErrDataKey)
 	require.Equal(t, []string{key}, snapshot.UnreadableKeys)
+}
+
+func TestMultiGetAuthorizesEachScopeOnce(t *testing.T) {
+	t.Parallel()
+	const keyCount = 12
+	c := startCluster(t)
+	owner, keys := c.openOperator(0), make([]string, 0, keyCount+1)
+	inner, outer := c.openNeighbor(owner, 0, "inner"), c.openNeighbor(owner, 0, "outer")
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint(testScope, index))
+	}
+	c.putNames(owner, keys...)
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grantTo(outer, client.PermissionRead)))
+	for _, key := range keys {
+		c.requireWritten(owner.Delete(c.ctx, key))
+	}
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(inner, client.PermissionReadWrite)))
+	for _, key := range keys { // Each key gets a higher change sequence than the previous one.
+		c.requireWritten(inner.Undelete(c.ctx, key))
+	}
+	coveredKey := testScope + "covered" // It is under the prefix's data key, which both sessions may use.
+	c.putNames(owner, coveredKey)
+	update := client.MetadataUpdate{CASRequired: new(true)}
+	c.requireWritten(owner.Commit(c.ctx, client.NewUpdateMetadata(coveredKey, update)))
+	keys = append(keys, coveredKey)
+
+	for _, reader := range []*client.Session{outer, inner} {
+		initialReadCount := reader.GetClient().GetStatistics().ReadCount
+		results, err := reader.GetMany(c.ctx, keys...)
+		require.NoError(t, err)
+		readCount := reader.GetClient().GetStatistics().ReadCount - initialReadCount
+		require.EqualValues(t, 3, readCount, "expected one multi-get and two scope checks: reader=%s", reader.GetID())
+		for _, result := range results {
+			if reader == inner && result.Key != coveredKey {
+				require.ErrorIs(t, result.Err, client.ErrDenied)
+				require.Empty(t, result.Value)
+			} else {
+				require.NoError(t, result.Err)
+				require.Equal(t, result.Key, string(result.Value))
+			}
+		}
+	}
 }
 
 // grantWithoutWraps is a grant that was interrupted after its first write.
