@@ -3,7 +3,7 @@
 **Reads of the previous cluster after an earlier release's plan.** Journal 520 gives two runs with equal read logs in which a get belongs to different clusters. That holds.
 One further source was considered: the replica's first `install_keys` in the restored cluster precedes its first answer there. But a replica that was rebuilt from a snapshot,
 or whose budget has deleted that entry, sees a later one, and would archive current reads. The records are true, none is lost, and they take a restore against the runbook.
-So it is a limit in the manual, and `TestReadsAfterEarlierReleasesPlanAreKept` checks that nothing is lost.
+I moved it to the manual, but a review put its expected failure and its row back, because the wrong listing remains.
 
 **A merged `count` is too low.** This stays open. On seven replicas, seven counts of five are the records both of five reads that reach all, and of seven that each miss two.
 

@@ -34,7 +34,13 @@ a host that never dials while all its gateways are slow cannot leave Byzantine o
   `TestRefusedHandshakesDoNotDelayTheNextOne` covers the same for handshakes.
 - Charging every handshake and failover kept new hosts from passing four Byzantine gateways in time.
 
-**Cost.** After a long overload, a channel can wait 2 s for each probe, and up to 4 s for a handshake or an attachment. A short packet that a host's only gateway has lost is repeated after 33 s instead of 3.5 s.
+**Cost.** After a long overload, a channel can wait 2 s for each probe, and up to 4 s for a handshake or an attachment.
+
+**The fix caused two bugs,** which a model found by reading the diff, and reproduced in the simulator.
+
+- A packet that a host's only gateway had lost was repeated after 33 s instead of 3.5 s. A correct gateway loses one when its queue is full. Now a channel waits that long only while another gateway can be probed,
+  so a host with one gateway is not protected from an overload (`TestOnlyGatewayThatLosesPacketDelaysReadBriefly`).
+- A large result no longer crossed 8 KiB/s within 100 s, and the fix had dropped that case from its test. Probes beside a running transfer are now outside the budget, and the case is back.
 
 **Still open.** Hosts whose reads are simultaneous can make each other's echoes slow, and one burst of probes then makes reads late again. A late read asks seven members instead of five, so servers at 60% have little capacity to drain their queue (`TestOverloadOfBusyServersEndsWithinSeconds`).
 If the pings of gateways wait in the queue too, a stall of 10 s took 41 s at 30%, and did not end within 50 s at 60%, with an earlier setting of the budget.

@@ -80,5 +80,6 @@ func TestAcknowledgedUploadIsNotSlowed(t *testing.T) {
 		f.host.recordAnswer(0, replies.queued[0].Body)
 		_, err = sender.HandleRecord(replies.queued[0].Body)
 		require.NoError(t, err)
+		require.Zero(t, f.excessPackets.GetDebt(f.effects.Now))
 	}
 }

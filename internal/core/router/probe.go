@@ -53,7 +53,7 @@ func (c *memberChannel) sendProbe(p *path) {
 	if r.now.Sub(p.getNextProbeTime()) > maxProbeInterval {
 		p.probeInterval = 0
 	}
-	if !p.hasFreeProbe {
+	if !p.hasFreeProbe && !r.hasRunningTransfer() {
 		c.chargeCost(probeCost)
 	}
 	p.hasFreeProbe = false
@@ -95,7 +95,7 @@ func (c *memberChannel) compareGateways(isLate bool) {
 }
 
 func (c *memberChannel) sendProbeIfDue(p *path) {
-	if c.router.isDue(p.getNextProbeTime()) && (p.hasFreeProbe || c.hasBudget()) {
+	if c.router.isDue(p.getNextProbeTime()) && (p.hasFreeProbe || c.router.hasRunningTransfer() || c.hasBudget()) {
 		c.sendProbe(p)
 		c.router.scheduleDeadline(p.getNextProbeTime())
 	}

@@ -137,7 +137,11 @@ func (r *Router) reportTransfers() {
 func (c *memberChannel) mayBeQueued() bool {
 	r := c.router
 	isRecent := r.now.Sub(c.silenceTime) < maxEchoDelay
-	return isRecent && (c.isTransferring() || !r.host.HasCall(c.member))
+	// Without another gateway, no probe can show that a packet was lost.
+	hasAlternative := slices.ContainsFunc(r.gateways, func(g *gateway) bool {
+		return g.canReach(c.member) && !c.isRoutedThrough(g)
+	})
+	return isRecent && (c.isTransferring() || hasAlternative && !r.host.HasCall(c.member))
 }
 
 // hasRunningTransfer reports an incomplete long message of which a part has arrived recently.

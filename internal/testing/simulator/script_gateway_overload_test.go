@@ -17,6 +17,28 @@ func tamperWithAllGateways(s *Simulation, tamper tamperFunc) {
 	}
 }
 
+func TestShortOverloadCausesNoDial(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.clients[0].router.dialCount = 0
+	tamperWithAllGateways(s, buildDelay(450*time.Millisecond, 450*time.Millisecond))
+	read := s.Get(0)
+	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return read.Result != nil }))
+	require.LessOrEqual(t, s.clients[0].router.dialCount, 3)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, s.clients[0].router.dialCount) })
+}
+
+func TestOnlyGatewayThatLosesPacketDelaysReadBriefly(t *testing.T) {
+	options := buildGatewayOptions()
+	options.Gateways.SeparateCount = 1
+	s := startGatewayCluster(t, options)
+	s.clients[0].hasOnlySeparateGateways = true
+	tamperWithAllGateways(s, dropPackets)
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(300*time.Millisecond))
+	tamperWithAllGateways(s, nil)
+	require.NoError(t, s.RunUntil(4*time.Second, func() bool { return read.Result != nil }))
+}
+
 // A host cannot tell an overload from Byzantine gateways, so it must search. Its load stays bounded meanwhile.
 func TestLastingOverloadCausesBoundedRepairs(t *testing.T) {
 	const measuredSeconds = 20

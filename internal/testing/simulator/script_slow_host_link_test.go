@@ -8,10 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// runOnVerySlowHostLinks passes a cluster whose key 0 has a value of valueBytes, for rates of its host's link up to
-// 64 KiB/s.
-func runOnVerySlowHostLinks(t *testing.T, minRateKiB, valueBytes int, test func(*testing.T, *Simulation, *client)) {
-	for kibibytesPerSecond := minRateKiB; kibibytesPerSecond <= 64; kibibytesPerSecond *= 2 {
+// runOnVerySlowHostLinks passes a cluster whose key 0 has a value of valueBytes, for several rates of its host's link.
+func runOnVerySlowHostLinks(t *testing.T, valueBytes int, test func(t *testing.T, s *Simulation, sender *client)) {
+	for _, kibibytesPerSecond := range []int{8, 16, 32, 64} {
 		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
 			t.Parallel()
 			s := startGatewayCluster(t, buildGatewayOptions())
@@ -32,7 +31,7 @@ func runOnVerySlowHostLinks(t *testing.T, minRateKiB, valueBytes int, test func(
 
 func TestLargeResultCrossesVerySlowHostLinkInFewCopies(t *testing.T) {
 	const valueBytes = 200 << 10
-	runOnVerySlowHostLinks(t, 16, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
+	runOnVerySlowHostLinks(t, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
 		read := s.Get(0)
 		require.NoError(t, s.RunUntil(100*time.Second, func() bool { return read.Result != nil }))
 		require.Less(t, sender.downlink.sentBytes, 4*valueBytes, "at most f+1 copies")
@@ -41,7 +40,7 @@ func TestLargeResultCrossesVerySlowHostLinkInFewCopies(t *testing.T) {
 
 func TestLargeWriteCrossesVerySlowHostLinkOncePerMember(t *testing.T) {
 	const valueBytes = 100 << 10
-	runOnVerySlowHostLinks(t, 8, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
+	runOnVerySlowHostLinks(t, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
 		write := s.Put(0)
 		require.NoError(t, s.RunUntil(100*time.Second, func() bool { return write.IsDone }))
 		require.Less(t, sender.uplink.sentBytes, 8*valueBytes, "seven copies")
