@@ -51,3 +51,5 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [1529-logins-held-all-connections](1529-logins-held-all-connections.md) | Waiting logins held all of the agent's connections |
 | [1533-subscriptions-scan-all-scopes](1533-subscriptions-scan-all-scopes.md) | Idle subscriptions scan every scope (`soak-4`, open) |
 | [1534-events-dropped-by-any-denial](1534-events-dropped-by-any-denial.md) | Any denial of a key's metadata dropped its events |
+| [1481-a-scan-skipped-a-narrowed-grant](1481-a-scan-skipped-a-narrowed-grant.md) | A scan skipped a narrowed grant |
+| [1482-a-feed-misses-a-short-lived-namespace](1482-a-feed-misses-a-short-lived-namespace.md) | A feed misses a short-lived namespace |

@@ -52,3 +52,5 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1502-one-full-key-stopped-all-copies](1502-one-full-key-stopped-all-copies.md) | One key with 1,000 versions stopped the copies of all others |
 | [1503-copies-under-a-low-request-rate](1503-copies-under-a-low-request-rate.md) | A first grant never completed under a low request quota |
 | [1478-a-short-timeout-was-reported-as-a-missing-key](1478-a-short-timeout-was-reported-as-a-missing-key.md) | A short timeout was reported as a missing data key |
+| [1479-a-snapshot-sent-one-scope-check-per-key](1479-a-snapshot-sent-one-scope-check-per-key.md) | A snapshot sent one scope check per key |
+| [1480-the-search-for-gaps-timed-out-under-a-low-quota](1480-the-search-for-gaps-timed-out-under-a-low-quota.md) | The search for gaps timed out under a low quota |

@@ -10,7 +10,8 @@ Found by a model tester, with full disks and a writer whose clock was 20 s ahead
 
 **Test.** `TestSignedDeadlineLeavesMarginWithinTwoMinutes`, with the tighter bound. `TestRollbackWaitsForBulkExpiry` moved log time a minute ahead of the host, and now moves it 30 s.
 
-**Cost.** A write outlasts an outage of 55 s instead of 85 s.
+**Cost.** A write outlasts an outage of 55 s instead of 85 s. I missed that the time also covers the transfer: a model tester found that 1 MiB now needs 135 KiB/s instead of 90.
+I kept the fix, because the old bug was a wrong answer. Sending a large request whole to one member after another might restore that, and is untried.
 
 **Open.** A clock that is further ahead extends the time by as much. Taking the deadline from log time would end every write that is sent while that time stands.
 Replicas cannot refuse distant deadlines, because released clients sign them.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // runOnVerySlowHostLinks passes a cluster whose key 0 has a value of valueBytes, for several rates of its host's link.
@@ -45,4 +47,14 @@ func TestLargeWriteCrossesVerySlowHostLinkOncePerMember(t *testing.T) {
 		require.NoError(t, s.RunUntil(100*time.Second, func() bool { return write.IsDone }))
 		require.Less(t, sender.uplink.sentBytes, 8*valueBytes, "seven copies")
 	})
+}
+
+// The lifetime is the longest that a host signs.
+func TestLargestValueCrossesSlowHostLinkBeforeItsDeadline(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.options.ValuePaddingBytes = 1000 << 10
+	s.clients[0].uplink.bytesPerSecond = 100 << 10
+	write := s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, 55*time.Second)
+	require.NoError(t, s.RunFor(90*time.Second))
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, write.recordedResult) })
 }
