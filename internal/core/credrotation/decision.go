@@ -59,13 +59,14 @@ func (o Observation) ListLoginTests(policy Policy) []Value {
 		return o.ListAdministratorCredentials(policy)
 	}
 	isFirstRotation := o.Record.PublishedUsername == "" && !o.WasRotated
-	if o.IsIntact() || isFirstRotation || o.Record.IsRevoking || o.IsDestroyed {
+	needsNoTest := o.IsIntact() || isFirstRotation || o.Record.IsRevoking || o.IsDestroyed
+	if needsNoTest && !o.Record.mayHaveReplacedPublished(policy) {
 		return nil
 	}
 	credentials := []Value{o.GetPublishedCredential(), {o.Record.PublishedUsername, o.Record.PublishedPassword}}
 	// A rotator writes the key and the record together, so the one that has changed last is the less reliable.
 	isKeyUnreliable := !o.PublishedTime.Before(o.RecordTime) || o.PublishedUsername == o.Record.PendingUsername
-	if isKeyUnreliable && !o.Record.isRequested() {
+	if isKeyUnreliable && !o.RecordTime.IsZero() && !o.Record.isRequested() {
 		slices.Reverse(credentials)
 	}
 	if policy.IsAdministrator {
@@ -113,18 +114,22 @@ func NewAttempt(policy Policy, o Observation, freshPassword string) (Attempt, er
 	if !hasAcceptedCredential && o.LoginErr != nil && needsRefusal {
 		return Attempt{}, o.LoginErr
 	}
-	if changesOwnPassword && !hasAcceptedCredential && !o.canResume(policy) {
+	isURLUncertain := changesOwnPassword || o.Record.mayHaveReplacedPublished(policy)
+	if isURLUncertain && !hasAcceptedCredential && !o.canResume(policy) {
 		return Attempt{}, &Refusal{"connection_key", fmt.Errorf(
 			"login refused for every known password of %q; save a working URL", o.PublishedUsername)}
 	}
 	record := o.CopyRecord()
-	if hasAcceptedCredential && !changesOwnPassword && !record.isRequested() {
+	isSingleAdministrator := changesOwnPassword && len(policy.Usernames) < 2
+	if hasAcceptedCredential && !isSingleAdministrator && !record.isRequested() {
 		return o.newRepublication(policy), nil
 	}
 	record.IsLocked, record.LockTime = true, time.Time{}
 	if !o.canResume(policy) {
 		username := o.selectNextUsername(policy)
-		isSuperseded := username == record.PendingUsername && !changesOwnPassword
+		// The pending password may be dropped only if the other user can log in.
+		isSuperseded := username == record.PendingUsername && username != o.AcceptedCredential.Username &&
+			!changesOwnPassword
 		if !isSuperseded {
 			record.retainCredential(policy, Value{record.PendingUsername, record.PendingPassword})
 		}
@@ -157,6 +162,13 @@ func (r *Record) retainCredential(policy Policy, credential Value) {
 	if policy.IsAdministrator && credential.Password != "" && !slices.Contains(r.RetainedCredentials, credential) {
 		r.RetainedCredentials = slices.Concat([]Value{credential}, r.RetainedCredentials)
 	}
+}
+
+// mayHaveReplacedPublished reports whether an attempt may have changed the password of the administrator that was
+// published last. The URL may then be refused although it matches the record.
+func (r *Record) mayHaveReplacedPublished(policy Policy) bool {
+	credentials := append([]Value{{r.PendingUsername, r.PendingPassword}}, r.RetainedCredentials...)
+	return policy.IsAdministrator && len(selectCredentials(credentials, []string{r.PublishedUsername})) > 0
 }
 
 // changesOwnPassword reports whether the next change invalidates the URL with which the rotator logs in.

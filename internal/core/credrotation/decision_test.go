@@ -191,7 +191,7 @@ func TestPendingPasswordIsNotTestedBeforeItIsSet(t *testing.T) {
 	require.Equal(t, []Value{{"a", "outdated"}, {"a", "retained"}, {"a", "published"}, {"a", "pending"}}, credentials)
 }
 
-var administratorsPolicy = Policy{Usernames: testPolicy.Usernames, IsAdministrator: true}
+var administratorsPolicy = Policy{Usernames: testPolicy.Usernames, Period: time.Hour, IsAdministrator: true}
 
 func TestRevocationReachesBothAdministrators(t *testing.T) {
 	attempt, err := NewAttempt(administratorsPolicy, Observation{
@@ -211,6 +211,14 @@ func TestAcceptedAdministratorIsRetained(t *testing.T) {
 	require.NoError(t, err)
 	o.Record, o.PublishedPassword = attempt.LockedRecord, "wrong"
 	require.Subset(t, o.ListLoginTests(administratorsPolicy), []Value{{"a", "earlier"}, {"b", "fresh"}})
+}
+
+func TestURLOfAdministratorsIsTestedFirstWithoutRecord(t *testing.T) {
+	o := Observation{
+		Record:            Record{PublishedUsername: "b", PublishedPassword: "previous"},
+		PublishedUsername: "a", PublishedPassword: "current", PublishedTime: time.Unix(1000, 0), WasRotated: true,
+	}
+	require.Equal(t, []Value{{"a", "current"}, {"b", "previous"}}, o.ListLoginTests(administratorsPolicy))
 }
 
 func TestSelectRecord(t *testing.T) {

@@ -49,6 +49,18 @@ type storeModel struct {
 	isRequested bool
 }
 
+// newStoreModel returns the state after the first rotation.
+func newStoreModel(t *rapid.T, policy Policy) *storeModel {
+	m := &storeModel{
+		t: t, policy: policy, now: time.Unix(1000, 0), passwords: map[string]string{"a": "initial", "b": "other"},
+		attempt: Attempt{Step: StepDone}, lastPublication: Value{"a", "initial"},
+		minEndTimes: map[Value]time.Time{}, isEnded: map[Value]bool{},
+	}
+	m.writeKey(m.lastPublication)
+	m.finishAttempts()
+	return m
+}
+
 func (m *storeModel) writeKey(credential Value) {
 	m.keys = append(m.keys, keyVersion{credential, m.now})
 }
@@ -258,13 +270,7 @@ func TestInvariantsHoldWhileOperatorChangesStore(t *testing.T) {
 	pair.Usernames = testPolicy.Usernames
 	for name, policy := range map[string]Policy{"Users": testPolicy, "Administrator": single, "Administrators": pair} {
 		t.Run(name, rapid.MakeCheck(func(t *rapid.T) {
-			m := &storeModel{
-				t: t, policy: policy, now: time.Unix(1000, 0), passwords: map[string]string{"a": "initial", "b": "other"},
-				attempt: Attempt{Step: StepDone}, lastPublication: Value{"a", "initial"},
-				minEndTimes: map[Value]time.Time{}, isEnded: map[Value]bool{},
-			}
-			m.writeKey(m.lastPublication)
-			m.finishAttempts()
+			m := newStoreModel(t, policy)
 			for range 60 {
 				for range rapid.IntRange(0, 7).Draw(t, "step_count") {
 					m.advanceRotator(false, false)
@@ -274,4 +280,40 @@ func TestInvariantsHoldWhileOperatorChangesStore(t *testing.T) {
 			m.finishAttempts()
 		}))
 	}
+}
+
+// crashAfterStep starts an attempt, and abandons it after lastStep.
+func (m *storeModel) crashAfterStep(lastStep Step) {
+	for m.advanceRotator(false, false); m.attempt.Step <= lastStep; {
+		m.advanceRotator(false, false)
+	}
+	m.attempt.Step = StepDone
+}
+
+func TestAdministratorsSurviveRollbackToReplacedPassword(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newStoreModel(t, administratorsPolicy)
+		published := m.lastPublication
+		m.requestRotation(false)
+		m.writeKey(Value{"a", "initial"})
+		m.crashAfterStep(StepApply)
+		m.crashAfterStep(StepLock)
+		m.writeKey(published) // The key matches the record again, but the database refuses it.
+		if rapid.Bool().Draw(t, "revokes_previous") {
+			m.requestRotation(true)
+		}
+		m.crashAfterStep(StepApply)
+		m.crashAfterStep(StepLock)
+		m.finishAttempts()
+	})
+}
+
+func TestAdministratorsKeepPasswordsAfterRollbackOfURL(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := newStoreModel(t, administratorsPolicy)
+		expected := maps.Clone(m.passwords)
+		m.writeKey(Value{"a", "initial"})
+		m.finishAttempts()
+		require.Equal(t, expected, m.passwords)
+	})
 }
