@@ -42,7 +42,10 @@ func (s *Session) RewrapDataKeysWithTimeout(ctx context.Context, namespace strin
 		err := wrapper.saveWraps(ctx)
 		if wrapper.versionCount == 0 { // No batch was written.
 			repair := &wire.RepairWraps{Namespace: namespace, CompletedCompanies: []string{s.company}}
-			err = s.recordDenial(ctx, err, namespace, &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}})
+			denialContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
+			defer cancel()
+			err = s.recordDenial(denialContext, err, namespace,
+				&wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}})
 		}
 		if err == nil && wrapper.skippedCount > 0 {
 			err = fmt.Errorf("%s: skipped %d of %d data key versions: %w",

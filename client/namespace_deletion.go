@@ -29,6 +29,8 @@ func (s *Session) DeleteNamespaceWithTimeout(
 	if err != nil {
 		return WriteResult{}, err
 	}
+	listContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
+	defer cancel()
 	name, err := operation.ParseScope(scope)
 	switch {
 	case err != nil:
@@ -37,13 +39,11 @@ func (s *Session) DeleteNamespaceWithTimeout(
 		return WriteResult{}, fmt.Errorf("%s: %w: a company's default namespace cannot be deleted", scope, ErrInvalid)
 	case !isInnerScope(scope) && !s.isOwnerOperator(scope):
 		err := fmt.Errorf("%s: %w: only an operator of %s can delete it", scope, ErrDenied, name.Company)
-		return WriteResult{}, s.recordDenial(ctx, err, scope, buildScopeDeletion(scope))
+		return WriteResult{}, s.recordDenial(listContext, err, scope, buildScopeDeletion(scope))
 	}
-	listContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
-	defer cancel()
 	operations, err := s.buildDeletionSteps(listContext, scope)
 	if err != nil {
-		return WriteResult{}, s.recordDenial(ctx, err, scope, buildScopeDeletion(scope))
+		return WriteResult{}, s.recordDenial(listContext, err, scope, buildScopeDeletion(scope))
 	}
 	return runWrites(ctx, func(ctx context.Context) (WriteResult, error) {
 		// The last transaction is never split, so a refusal of the deletion keeps as much as possible.
