@@ -31,27 +31,50 @@ var roleRemedies = map[pki.Role]string{
 // authorities is the rest of the certificate's chain. It is needed only for a renewed certificate whose CA
 // is not the issuer's current one. The result has one entry in Versions for each revoked fingerprint.
 func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certificate, authorities ...*x509.Certificate) (WriteResult, error) {
+	revocation, err := s.buildRevocation(ctx, certificate, authorities)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	result, err := s.writeRevocation(ctx, revocation)
+	if err != nil {
+		return result, err
+	}
+	return result, s.completeRevocation(ctx, revocation)
+}
+
+// certificateRevocation holds the operations that revoke the certificate of name.
+type certificateRevocation struct {
+	name        string
+	fingerprint wire.Digest
+	isLeaf      bool
+	operations  []*wire.Operation
+}
+
+func (s *Session) buildRevocation(
+	ctx context.Context, certificate *x509.Certificate, authorities []*x509.Certificate,
+) (*certificateRevocation, error) {
 	if certificate == nil || len(certificate.URIs) != 1 && !certificate.IsCA || slices.Contains(authorities, nil) {
-		return WriteResult{}, fmt.Errorf("%w: expected a CA, or a certificate with one SPIFFE ID", ErrInvalid)
+		return nil, fmt.Errorf("%w: expected a CA, or a certificate with one SPIFFE ID", ErrInvalid)
 	}
 	name := certificate.Subject.String()
 	if len(certificate.URIs) == 1 { // An external CA may have none.
 		name = certificate.URIs[0].String()
 		if company, _ := s.client.trust.findCompany(certificate.URIs[0].Host); company != s.company {
-			return WriteResult{}, fmt.Errorf("%w: the certificate of %s does not belong to %s", ErrDenied, name, s.company)
+			return nil, fmt.Errorf("%w: the certificate of %s does not belong to %s", ErrDenied, name, s.company)
 		}
 		if role, _ := pki.ParseRole(certificate.URIs[0].Path); roleRemedies[role] != "" && !certificate.IsCA {
-			return WriteResult{}, fmt.Errorf("%w: revoking the certificate of %s would not end the use of its key; %s", ErrInvalid, name, roleRemedies[role])
+			return nil, fmt.Errorf("%w: revoking the certificate of %s would not end the use of its key; %s",
+				ErrInvalid, name, roleRemedies[role])
 		}
 	}
 	members := s.client.trust.getMembers()
 	root, err := x509.ParseCertificate(members.Members[members.FindMember(s.company)].RootCertificate)
 	if err != nil {
-		return WriteResult{}, err
+		return nil, err
 	}
 	isRenewal, err := s.isRenewal(ctx, certificate, root, authorities)
 	if err != nil {
-		return WriteResult{}, fmt.Errorf("certificate of %s: %w", name, err)
+		return nil, fmt.Errorf("certificate of %s: %w", name, err)
 	}
 	fingerprints := []wire.Digest{pki.ComputeFingerprint(certificate)}
 	if isRenewal {
@@ -69,15 +92,23 @@ func (s *Session) RevokeCertificate(ctx context.Context, certificate *x509.Certi
 		}
 		operations = append(operations, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
 	}
-	result, err := s.writeOperations(ctx, "certificate of "+name, operations...)
-	if err != nil || isLeaf {
-		return result, err
+	return &certificateRevocation{name: name, fingerprint: fingerprints[0], isLeaf: isLeaf, operations: operations}, nil
+}
+
+func (s *Session) writeRevocation(ctx context.Context, revocation *certificateRevocation) (WriteResult, error) {
+	return s.writeOperations(ctx, "certificate of "+revocation.name, revocation.operations...)
+}
+
+// completeRevocation revokes the signing keys under a revocation that has been written.
+func (s *Session) completeRevocation(ctx context.Context, revocation *certificateRevocation) error {
+	if revocation.isLeaf {
+		return nil
 	}
-	if err := s.revokeDescendantKeys(ctx, fingerprints[0]); err != nil {
-		return result, fmt.Errorf("%w: %s is revoked, but signing keys under it may still vote; repeat the revocation "+
-			"as an operator that it does not cover, or run `heptad member suspend`: %v", ErrOutcomeUnknown, name, err)
+	if err := s.revokeDescendantKeys(ctx, revocation.fingerprint); err != nil {
+		return fmt.Errorf("%w: %s is revoked, but signing keys under it may still vote; repeat the revocation as an "+
+			"operator that it does not cover, or run `heptad member suspend`: %v", ErrOutcomeUnknown, revocation.name, err)
 	}
-	return result, nil
+	return nil
 }
 
 // isRenewal asks the issuer for its CA only if none of authorities has signed the certificate.

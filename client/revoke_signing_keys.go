@@ -28,7 +28,8 @@ func (s *Session) revokeDescendantKeys(ctx context.Context, fingerprint wire.Dig
 			return errors.New("the epoch does not list it among the revoked CAs")
 		}
 		for _, revoke := range revocations {
-			if _, err := s.sendRevokeKey(ctx, s.company, revoke); err != nil {
+			send := func() (WriteResult, error) { return s.sendRevokeKey(ctx, s.company, revoke) }
+			if _, err := retryRateLimitedWrite(ctx, send); err != nil {
 				return err
 			}
 		}

@@ -136,6 +136,13 @@ kept, so that existing secrets stay readable.`,
 	addRequiredFlag(command, &rootPath, "root", "`FILE` with the company's root key")
 	return setOfflineAction(command, func([]string) (string, error) {
 		message := fmt.Sprintf("Replaced the wrapping key. Restart the issuer, then run `heptad company publish-keys %s`.", filepath.Join(directory, provisioning.DescriptionFile))
+		pendingCount, err := provisioning.CheckPendingRevocations(directory)
+		if err != nil {
+			return "", err
+		}
+		if pendingCount > 0 {
+			message += fmt.Sprintf(" That also revokes %d certificates that an earlier reissue has replaced.", pendingCount)
+		}
 		return message, provisioning.ReplaceWrappingKey(directory, rootPath, time.Now())
 	})
 }
@@ -152,14 +159,9 @@ func newPublishKeysCommand() *cobra.Command {
 			return err
 		}
 		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
-			result, err := session.PublishWrappingKeys(ctx, description)
+			result, revokedCount, err := publishDescription(ctx, session, call.arguments[0], description)
 			if err != nil {
 				return err
-			}
-			revokedCount, err := revokeReplacedCertificates(ctx, session, call.arguments[0], description)
-			if err != nil {
-				return addHint(err, "The wrapping keys are published, but replaced "+
-					"credentials are still valid. Repeat this command as the new operator.")
 			}
 			message := "Published the wrapping keys of " + session.GetCompany()
 			if revokedCount > 0 {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -58,26 +59,34 @@ The next "heptad company publish-keys" revokes every earlier CA and first operat
 	})
 }
 
-// revokeReplacedCertificates carries out the pending revocations in content, the description that was read from
-// path, and returns their number.
-func revokeReplacedCertificates(ctx context.Context, session *client.Session, path string, content []byte) (int, error) {
+// publishDescription publishes the keys and executes the pending revocations in content, the description that was
+// read from path.
+func publishDescription(
+	ctx context.Context, session *client.Session, path string, content []byte,
+) (result client.WriteResult, revokedCount int, err error) {
 	description, err := config.ParseDescription(content)
-	if err != nil || len(description.PendingRevocations) == 0 {
-		return 0, err
+	if err != nil {
+		return result, 0, fmt.Errorf("%w: company description: %w", client.ErrInvalid, err)
 	}
-	chains := description.PendingRevocations
-	for index, chain := range chains {
+	var chains [][]*x509.Certificate
+	for index, chain := range description.PendingRevocations {
 		certificates, err := selectCertificates(pki.EncodeChain(chain), false)
-		if err == nil {
-			_, err = session.RevokeCertificate(ctx, certificates[0], certificates[1:]...)
-		}
 		if err != nil {
-			return 0, fmt.Errorf("pending_revocations[%d]: %w", index, err)
+			return result, 0, newUsageError("%s: pending_revocations[%d]: %w", path, index, err)
 		}
+		chains = append(chains, certificates)
+	}
+	result, err = session.CompleteReissue(ctx, content, chains)
+	if len(chains) == 0 {
+		return result, 0, err
+	}
+	if err != nil {
+		return result, 0, addHint(err, "Replaced credentials or keys may still be valid. "+
+			"Repeat this command as the new operator.")
 	}
 	if status, err := os.Lstat(path); err == nil && status.Mode().IsRegular() && path != standardInputName {
 		description.PendingRevocations = nil
 		_ = config.SaveDescription(path, description) // With a read-only file, the next publication repeats them.
 	}
-	return len(chains), nil
+	return result, len(chains), nil
 }

@@ -27,6 +27,9 @@ const (
 	CancelRevocations
 )
 
+// reissuedFiles hold the certificates that a reissue schedules for revocation.
+var reissuedFiles = []string{IssuerAuthorityFile, OperatorFile}
+
 // ScheduleRevocations adds the issuer's CA and the first operator in directory to ReplacedCertificatesFile, and sets
 // the description's pending revocations according to policy. It precedes ReissueCredentials, which overwrites those
 // credentials. It returns the files from which it could read no certificate.
@@ -55,7 +58,7 @@ func ScheduleRevocations(
 	for _, chain := range description.PendingRevocations {
 		addChain(chain)
 	}
-	for _, name := range []string{IssuerAuthorityFile, OperatorFile} {
+	for _, name := range reissuedFiles {
 		if chain, err := config.LoadFile(builder.getPath(name), decodeParsableChain); err == nil {
 			addChain(chain)
 		} else {
@@ -70,6 +73,25 @@ func ScheduleRevocations(
 		description.PendingRevocations = chains
 	}
 	return unreadablePaths, config.SaveDescription(descriptionPath, description)
+}
+
+// CheckPendingRevocations returns the number of pending revocations in directory. It fails if one of them is the
+// issuer's CA or the first operator in directory, which a failed reissue has not replaced.
+func CheckPendingRevocations(directory string) (pendingCount int, err error) {
+	description, err := LoadDescription(filepath.Join(directory, DescriptionFile))
+	if err != nil {
+		return 0, err
+	}
+	for _, name := range reissuedFiles {
+		path := filepath.Join(directory, name)
+		chain, err := config.LoadFile(path, decodeParsableChain)
+		if err == nil && slices.ContainsFunc(description.PendingRevocations, chain.EqualVT) {
+			return 0, fmt.Errorf("%w: a failed reissue has left %s in pending_revocations; repeat `heptad company "+
+				"reissue`, with --keep-previous --cancel-revocations if nobody else can have that key",
+				ErrInvalidOptions, path)
+		}
+	}
+	return len(description.PendingRevocations), nil
 }
 
 func decodeParsableChain(encoded []byte) (*wire.CertificateChain, error) {

@@ -74,3 +74,17 @@ func TestReissueRefusesDamagedListOfReplacedCertificates(t *testing.T) {
 		require.ErrorContains(t, err, "restore that file", "content=%q", content)
 	}
 }
+
+func TestPendingRevocationOfCredentialInServiceIsRefused(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	_, err := ScheduleRevocations(directory, filepath.Join(directory, RootFile), RevokeReplaced, time.Now())
+	require.NoError(t, err)
+	_, err = CheckPendingRevocations(directory)
+	require.ErrorIs(t, err, ErrInvalidOptions)
+	require.ErrorContains(t, err, "a failed reissue")
+
+	reissueWithPolicy(t, directory, RevokeReplaced)
+	pendingCount, err := CheckPendingRevocations(directory)
+	require.NoError(t, err)
+	require.Equal(t, 2, pendingCount)
+}
