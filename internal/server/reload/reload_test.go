@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/server/reload"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 var errTest = errors.New("test error")
@@ -114,5 +115,37 @@ func TestFailureLongAfterARestartEndsTheServer(t *testing.T) {
 		time.Sleep(time.Hour)
 		f.failures <- errTest
 		require.ErrorIs(t, <-f.result, errTest)
+	})
+}
+
+// Known issue: a second reload makes a configuration the fallback although it has not started serving.
+func TestSecondReloadKeepsLastServingConfigurationAsFallback(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isIssuerUp, signals, result := make(chan struct{}), make(chan os.Signal), make(chan error, 1)
+		var fileContent string
+		server := reload.Server[string]{Logger: slog.New(slog.DiscardHandler)}
+		server.LoadConfig = func() (string, error) { return fileContent, nil }
+		server.Prepare = func(config string, _ *slog.Logger) (reload.RunFunc, error) {
+			return func(ctx context.Context) error {
+				failure := isIssuerUp
+				if config == "valid" {
+					failure = nil
+				}
+				select {
+				case <-ctx.Done():
+					return nil
+				case <-failure:
+					return errTest
+				}
+			}, nil
+		}
+		go func() { result <- server.Serve(t.Context(), "valid", signals) }()
+		for _, fileContent = range []string{"first invalid", "second invalid"} {
+			signals <- syscall.SIGHUP
+			synctest.Wait()
+		}
+		close(isIssuerUp)
+		synctest.Wait()
+		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, result) })
 	})
 }

@@ -6,13 +6,18 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/storage/diskfile/disktest"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -153,4 +158,29 @@ func TestDamagedFrameLeavesGap(t *testing.T) {
 	require.NoError(t, err)
 	reads, _ := listReads(t, recorder)
 	require.Equal(t, []string{"restart  0", "get intact 0", "gap  0"}, reads)
+}
+
+// Known issue: the count of dropped records exists only in memory.
+func TestReadsDroppedOnFullDiskLeaveGapAfterRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		recorder := newTestRecorder(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if strings.HasPrefix(operation.Path, "/audit") && disktest.NeedsSpace(operation) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})))
+		stop := recorder.Start()
+		recordGet(recorder, "org1/default/dropped")
+		time.Sleep(time.Minute)
+		require.NotZero(t, recorder.GetLostReadCount())
+		stop()
+
+		recorder = newTestRecorder(disk)
+		defer recorder.Start()()
+		reads, _ := listReads(t, recorder)
+		require.NotContains(t, reads, "get org1/default/dropped 0")
+		hasGap := slices.ContainsFunc(reads, func(read string) bool { return strings.HasPrefix(read, "gap") })
+		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasGap, "reads=%q", reads) })
+	})
 }

@@ -61,4 +61,14 @@ func TestDeniedAccessApplyIsRecorded(t *testing.T) {
 	require.Contains(t, result.Stderr, "does not have the permission admin")
 	writes := listDeniedWrites(t, cluster, 0)
 	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, writes, "grant org1/default") })
+	testDeniedRewrapOfAllNamespacesIsRecorded(t, cluster, filepath.Join(directory, "client.toml"))
+}
+
+// Known issue: the command refuses a caller without any grant before it sends a write.
+func testDeniedRewrapOfAllNamespacesIsRecorded(t *testing.T, cluster *Cluster, configPath string) {
+	previousWrites := listDeniedWrites(t, cluster, 0)
+	result := cluster.RunCommand(0, "company", "rewrap", "--config", configPath)
+	require.Contains(t, result.Stderr, "has access to no namespace")
+	writes := listDeniedWrites(t, cluster, 0)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, len(writes), len(previousWrites)) })
 }

@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // sendHangup waits until the process has logged expectedMessages in this order.
@@ -115,5 +117,29 @@ period = "24h"
 		sendHangup(t, rotator.Process.Pid, log.Name(), "cannot reload", "missing.pem")
 		selectCredential(cluster.Companies[1].OperatorPath) // Only the cluster refuses this one.
 		sendHangup(t, rotator.Process.Pid, log.Name(), "restarting", "cannot reload", "rotator is running")
+
+		credentialPath := filepath.Join(directory, "credential.pem")
+		installCredential := func(sourcePath string) {
+			content, err := os.ReadFile(sourcePath)
+			require.NoError(t, err)
+			require.NoError(t, config.WriteFile(credentialPath, content, config.PrivateFileMode))
+		}
+		installCredential(company.OperatorPath)
+		selectCredential(credentialPath)
+		sendHangup(t, rotator.Process.Pid, log.Name(), "restarting", "rotator is running")
+		installCredential(filepath.Join(company.Directory, provisioning.EnrollmentFile))
+		testReloadWithInvalidLoadedFileStopsNoServer(t, rotator.Process.Pid, log.Name())
+	})
+}
+
+// Known issue: the server is stopped, and both its successor and its fallback then load the invalid file.
+func testReloadWithInvalidLoadedFileStopsNoServer(t *testing.T, processID int, logPath string) {
+	previousLog, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	sendHangup(t, processID, logPath, "cannot reload")
+	log, err := os.ReadFile(logPath)
+	require.NoError(t, err)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+		require.NotContains(t, string(log[len(previousLog):]), "restarting")
 	})
 }
