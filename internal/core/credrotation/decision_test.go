@@ -232,6 +232,10 @@ func TestSelectRecord(t *testing.T) {
 		"rollback to v0.4.0": {
 			[]*Record{{Generation: 1}, {Generation: 2}, {Generation: 1}}, Record{Generation: 2, IsUnverified: true},
 		},
+		"rollback of a revocation to v0.4.0": {
+			[]*Record{{Generation: 1}, {Version: 2, Generation: 1, RequiredGeneration: 3, IsRevoking: true}, {Generation: 1}},
+			Record{Version: 2, Generation: 1, RequiredGeneration: 3, IsRevoking: true, IsUnverified: true},
+		},
 		"copy after a delete": {
 			[]*Record{{Version: 1}, nil, {Version: 1, RotationTime: rotationTime}}, Record{Version: 1, IsUnverified: true},
 		},

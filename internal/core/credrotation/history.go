@@ -1,6 +1,9 @@
 package credrotation
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // StoredRecord is one version of a record's key.
 type StoredRecord struct {
@@ -22,8 +25,10 @@ func SelectRecord(current StoredRecord, readVersion func(version uint64) (Stored
 				return StoredRecord{}, err
 			}
 		}
-		// A record of v0.4.0 has no Version, so only a decrease of Generation shows that it is a copy.
-		if selected.Record.Version == 0 && previous.Record.Generation <= selected.Record.Generation {
+		// A record of v0.4.0 has no Version, so only a lost rotation or request shows that it is a copy.
+		order := cmp.Or(cmp.Compare(previous.Record.Generation, selected.Record.Generation),
+			cmp.Compare(previous.Record.RequiredGeneration, selected.Record.RequiredGeneration))
+		if selected.Record.Version == 0 && order <= 0 {
 			break
 		}
 		if previous.Version == 0 { // Any number of rotations may have followed the original, so the period restarts.

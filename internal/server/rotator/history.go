@@ -29,6 +29,20 @@ func parseRecord(secret client.Secret) credrotation.StoredRecord {
 	return stored
 }
 
+// undeleteRecord undeletes version of the record's key, and deletes it again if it holds no readable record.
+func (c *Credential) undeleteRecord(ctx context.Context, version uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
+	defer cancel()
+	if _, err := c.rotator.session.Commit(ctx, client.NewUndelete(c.stateKey, version)); err != nil {
+		return err
+	}
+	secret, err := c.readOptionalVersion(ctx, c.stateKey, version)
+	if err == nil && parseRecord(secret).Version == 0 {
+		_, err = c.rotator.session.Commit(ctx, client.NewDelete(c.stateKey, version))
+	}
+	return err
+}
+
 // selectRecord applies credrotation.SelectRecord to state, the current version of the record's key.
 func (c *Credential) selectRecord(ctx context.Context, state client.GetResult) (credrotation.StoredRecord, error) {
 	current := parseRecord(state.Secret)

@@ -19,7 +19,22 @@ type snapshot struct {
 	state, published, connection client.GetResult
 }
 
-func (c *Credential) readSnapshot(ctx context.Context) (s snapshot, err error) {
+// readSnapshot first undeletes a soft-deleted record, because it may have a request or the only working password.
+func (c *Credential) readSnapshot(ctx context.Context) (snapshot, error) {
+	s, err := c.readStoredSnapshot(ctx)
+	if err != nil || !s.state.IsDeleted || s.state.IsDestroyed {
+		return s, err
+	}
+	if err := c.undeleteRecord(ctx, s.state.CurrentVersion); err != nil {
+		return s, fmt.Errorf("undelete %s: %w", c.stateKey, err)
+	}
+	s, err = c.readStoredSnapshot(ctx)
+	s.Record.IsUnverified = true
+	return s, err
+}
+
+// readStoredSnapshot writes nothing, so a deleted record counts as empty.
+func (c *Credential) readStoredSnapshot(ctx context.Context) (s snapshot, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
 	defer cancel()
 	keys := []string{c.stateKey, c.Key}

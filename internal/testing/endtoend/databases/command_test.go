@@ -49,6 +49,8 @@ func TestCommandEngine(t *testing.T) {
 		"GrantKeepsPeriod":          f.testGrantKeepsPeriod,
 		"RolledBackPendingPassword": f.testRolledBackPendingPassword, "OutageEndsNoPassword": f.testOutageEndsNoPassword,
 		"DeleteKeepsEditedFields": f.testDeleteKeepsEditedFields, "DestroyedValueIsRotated": f.testDestroyedValueIsRotated,
+		"DeletedRecordIsRecovered":    f.testDeletedRecordIsRecovered,
+		"EarlierReleasesRecord":       f.testDeleteWithEarlierReleasesRecord,
 		"DeletedValueStaysUnreadable": f.testDeletedValueStaysUnreadable,
 		"RevocationIsSavedDuringLock": f.testRevocationIsSavedDuringLock,
 		"FailedTestIsReported":        func(t *testing.T) { f.testProgramLosesPassword(t, "exit 1", "failing", 1) },

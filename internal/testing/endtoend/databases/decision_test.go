@@ -235,8 +235,13 @@ func (f engineFixture) testSharedUserIsRefused(t *testing.T) {
 }
 
 func (f engineFixture) testRefusedAdministratorIsReported(t *testing.T) {
+	f.startRefusedAdministrator(t)
+}
+
+// startRefusedAdministrator starts a rotator, replaces the published password, and requires the state "failing".
+func (f engineFixture) startRefusedAdministrator(t *testing.T) (config.Rotation, credrotation.Value) {
 	rotation := f.createAdministratorRotation(t, "changed")
-	f.rotateOnce(t, rotation)
+	published := f.rotateOnce(t, rotation)
 	metricsAddress := porttest.ReserveAddress(t)
 	startProcess(t, "heptad", "rotator", "--config", f.writeConfig(t, metricsAddress, rotation))
 	waitForPage(t, metricsAddress+"/readyz", "^ok")
@@ -245,6 +250,7 @@ func (f engineFixture) testRefusedAdministratorIsReported(t *testing.T) {
 	endtoend.PutValue(t, f.session, outside.Key, f.readSecret(t, rotation.Key).Value)
 	f.rotateOnce(t, outside)
 	f.waitForStatus(t, rotation, "failing", 1)
+	return rotation, published
 }
 
 // testFullQuota lowers the quota below the usage while the URL is invalid. It uses org2, which no other test does.

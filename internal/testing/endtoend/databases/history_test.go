@@ -1,6 +1,7 @@
 package databases
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -85,6 +86,44 @@ func (f *fixture) testDeletedValueStaysUnreadable(t *testing.T) {
 			require.False(t, change.Kind == client.ChangeUndelete && change.Sequence < publication.Sequence)
 		}
 	})
+}
+
+func (f *fixture) testDeletedRecordIsRecovered(t *testing.T) {
+	rotation := buildCommandRotation("deleted-record", providerScript, t.TempDir())
+	stateKey := getStateKey(rotation)
+	endtoend.PutValue(t, f.session, stateKey, []byte("no record"))
+	f.commitOperations(t, client.NewDelete(stateKey))
+	current := f.rotateOnce(t, rotation)
+	f.commitOperations(t, client.NewDelete(rotation.Key), client.NewDelete(stateKey))
+	require.Equal(t, current, f.rotateOnce(t, rotation))
+
+	f.editRecord(t, rotation, func(record *credrotation.Record) {
+		record.Version++
+		record.AddRequest(3, true)
+	})
+	f.commitOperations(t, client.NewDelete(stateKey))
+	f.rotateOnce(t, rotation)
+	f.rotateOnce(t, rotation)
+	require.EqualValues(t, 3, f.readStatus(t, rotation).Generation)
+}
+
+// editRecord saves the record of rotation after edit has changed it.
+func (f *fixture) editRecord(t *testing.T, rotation config.Rotation, edit func(*credrotation.Record)) {
+	var record credrotation.Record
+	require.NoError(t, json.Unmarshal(f.readSecret(t, getStateKey(rotation)).Value, &record))
+	edit(&record)
+	value, err := json.Marshal(record)
+	require.NoError(t, err)
+	endtoend.PutValue(t, f.session, getStateKey(rotation), value)
+}
+
+func (f *fixture) testDeleteWithEarlierReleasesRecord(t *testing.T) {
+	rotation := buildCommandRotation("earlier-record", providerScript, t.TempDir())
+	current := f.rotateOnce(t, rotation)
+	f.editRecord(t, rotation, func(record *credrotation.Record) { record.Version, record.PublishedPassword = 0, "" })
+	f.commitOperations(t, client.NewDelete(rotation.Key))
+	published := f.rotateOnce(t, rotation)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, current, published) })
 }
 
 func (f *fixture) testDestroyedValueIsRotated(t *testing.T) {

@@ -33,13 +33,24 @@ func TestServerSetups(t *testing.T) {
 		"postgresql/MissingSynchronousStandby": f.testMissingSynchronousStandby,
 		"mariadb/Lockout":                      f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
 		"redis/NoACLFile": f.testRedisWithoutACLFile, "redis/ReadOnly": f.testReadOnlyRedis,
-		"redis/FullQuota": f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
+		"redis/RepairedAdministrator": f.testRepairedAdministratorIsCurrent,
+		"redis/FullQuota":             f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
 	} {
 		if serverName, _, _ := strings.Cut(name, "/"); slices.Contains(names, serverName) {
 			tests[name] = test
 		}
 	}
 	runSubtests(t, tests)
+}
+
+func (f *fixture) testRepairedAdministratorIsCurrent(t *testing.T) {
+	redis := f.attachServer(t, startServer(t, "redis", false), "repaired")
+	rotation, published := redis.startRefusedAdministrator(t)
+	redis.server.createAdministrator(t, published)
+	require.NoError(t, redis.server.logIn(t.Context(), published))
+	time.Sleep(12 * time.Second) // The rotator tests one login every 10 s.
+	status := f.readStatus(t, rotation)
+	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "current", status.State) })
 }
 
 // attachServer saves the URL of s under keys with name, which no other server may have.
