@@ -10,4 +10,4 @@
 
 **Cost.** One method. The previous operator can no longer run `publish-keys` after a `reissue`, because it would be revoked before the publication.
 
-**Tests.** `TestReissueRevokesEveryCertificateAlthoughLaterStepsFail`. Only the tester's scripts exhaust the real tokens.
+**Tests.** `TestReissueRevokesEveryCertificateAlthoughLaterStepsFail`, and `TestTheftRunbooksEndEveryCopiedCredential`, whose thief exhausts the publication's tokens. Only the tester's script exhausts the epoch's.

@@ -132,6 +132,15 @@ func (s *theft) publishKeys() {
 	s.RequireCommand(s.member, "company", "publish-keys", s.getPath(s.member, provisioning.DescriptionFile))
 }
 
+// exhaustPublicationTokens publishes description as the copied operator until the rate limit refuses that.
+func (s *theft) exhaustPublicationTokens(description []byte) {
+	var err error
+	for ctx := endtoend.NewContext(s.t); err == nil; {
+		_, err = s.sessions["admin"].PublishWrappingKeys(ctx, description)
+	}
+	require.ErrorIs(s.t, err, client.ErrRateLimited)
+}
+
 // requireNoSignature requires that the member's running replica does not complete a quorum.
 func (s *theft) requireNoSignature() {
 	s.PauseReplicas(1, 2)
@@ -217,7 +226,10 @@ func (s *theft) recoverHost() {
 		return status.KeyGeneration >= 2 && status.IsServing
 	})
 
+	description, err := os.ReadFile(s.getPath(s.member, provisioning.DescriptionFile))
+	require.NoError(s.t, err)
 	s.reissueCredentials()
+	s.exhaustPublicationTokens(description)
 	s.publishKeys()
 	s.requireNoSignature()
 	s.KillIssuers(s.member)
