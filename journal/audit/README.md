@@ -28,3 +28,5 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [1638-denied-write-of-an-unlisted-member](1638-denied-write-of-an-unlisted-member.md) | The denied write of a member that was not listed yet had no record |
 | [1640-denied-grants-had-no-record](1640-denied-grants-had-no-record.md) | A denied grant, unblock or deletion left no record |
 | [1641-two-limits-of-read-records](1641-two-limits-of-read-records.md) | A second reading of two known issues of read records |
+| [1582-denial-ignored-the-timeout](1582-denial-ignored-the-timeout.md) | The record of a denial ignored the timeout |
+| [1583-open-bugs-of-reloads-and-records](1583-open-bugs-of-reloads-and-records.md) | Four open bugs of reloads and audit records |

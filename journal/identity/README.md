@@ -69,3 +69,5 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1576-pair-from-before-a-revocation](1576-pair-from-before-a-revocation.md) | A pair from before a revocation could still be installed |
 | [1577-theft-runbooks-from-the-thiefs-side](1577-theft-runbooks-from-the-thiefs-side.md) | The theft runbooks from the thief's side |
 | [1578-rebuilding-replica-knows-no-revocation](1578-rebuilding-replica-knows-no-revocation.md) | A rebuilding replica knows no revocation |
+| [1580-rate-limit-preceded-revocations](1580-rate-limit-preceded-revocations.md) | A thief could delay its revocation with a rate limit |
+| [1581-failed-reissue-left-revocations](1581-failed-reissue-left-revocations.md) | A failed reissue left the credentials in service pending |

@@ -44,3 +44,5 @@ a host that never dials while all its gateways are slow cannot leave Byzantine o
 
 **Still open.** Hosts whose reads are simultaneous can make each other's echoes slow, and one burst of probes then makes reads late again. A late read asks seven members instead of five, so servers at 60% have little capacity to drain their queue (`TestOverloadOfBusyServersEndsWithinSeconds`).
 If the pings of gateways wait in the queue too, a stall of 10 s took 41 s at 30%, and did not end within 50 s at 60%, with an earlier setting of the budget.
+
+The changed schedule also let the mutant `any_approver_clears_withdrawal` survive its 16 seeds. That test now runs 48.

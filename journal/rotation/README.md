@@ -47,3 +47,8 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1628-standby-in-a-list-of-hosts](1628-standby-in-a-list-of-hosts.md) | A standby in a list of hosts refused for the primary |
 | [1629-model-of-the-store](1629-model-of-the-store.md) | A model of the store found two bugs with two administrators |
 | [1630-cancelled-probe-changed-the-exit-status](1630-cancelled-probe-changed-the-exit-status.md) | A cancelled write probe changed the exit status |
+| [1630-both-administrators-passwords-lost](1630-both-administrators-passwords-lost.md) | Both administrators' passwords were lost after two rollbacks and two interrupted attempts |
+| [1631-rollback-changed-the-urls-own-user](1631-rollback-changed-the-urls-own-user.md) | With two administrators, a rollback of the URL changed the password of the URL's own user |
+| [1632-deleted-record](1632-deleted-record.md) | A deleted record cancelled a revocation or ended the published password |
+| [1633-records-of-v0.4.0](1633-records-of-v0.4.0.md) | A rollback to a record of v0.4.0 cancelled a revocation |
+| [1634-repaired-administrator-stays-failing](1634-repaired-administrator-stays-failing.md) | An administrator stays `failing` after its password works again |

@@ -39,7 +39,7 @@ func TestS6GrantsBesideWritersRevocationsAndFaults(t *testing.T) {
 func TestC5RestoreKeepsWithdrawalsAndReusesNoVersion(t *testing.T) {
 	t.Parallel()
 	var total Statistics
-	for seed := range uint64(16) {
+	for seed := range uint64(48) {
 		options := buildGrantOptions(seed)
 		options.HasRestore, options.FaultDuration, options.ClientCount = true, 1500*time.Millisecond, 1
 		outcome := RunSeed(options)
@@ -49,7 +49,7 @@ func TestC5RestoreKeepsWithdrawalsAndReusesNoVersion(t *testing.T) {
 		total.Add(outcome.Statistics)
 	}
 	require.Equal(t, total.SeedCount, total.RestoreCount)
-	require.Greater(t, total.LostWithdrawalCount, 5)
+	require.Greater(t, total.LostWithdrawalCount, 15)
 }
 
 func TestFixedSeedsWithRestores(t *testing.T) {
