@@ -29,7 +29,8 @@ func (s *Session) CompleteReissue(
 		for index, chain := range replacedChains {
 			revocation, err := s.buildRevocation(ctx, chain[0], chain[1:])
 			if err == nil {
-				_, err = retryRateLimitedWrite(ctx, func() (WriteResult, error) { return s.writeRevocation(ctx, revocation) })
+				write := func() (WriteResult, error) { return s.writeRevocation(ctx, revocation) }
+				_, err = connpool.RetryRequest(ctx, ErrRateLimited, write)
 			}
 			if err == nil {
 				revocations = append(revocations, revocation)
@@ -37,7 +38,7 @@ func (s *Session) CompleteReissue(
 				firstErr = cmp.Or(firstErr, fmt.Errorf("pending_revocations[%d]: %w", index, err))
 			}
 		}
-		result, err := retryRateLimitedWrite(ctx, func() (WriteResult, error) {
+		result, err := connpool.RetryRequest(ctx, ErrRateLimited, func() (WriteResult, error) {
 			return s.PublishWrappingKeys(ctx, description)
 		})
 		firstErr = cmp.Or(firstErr, err)
@@ -63,13 +64,4 @@ func (s *Session) checkReplacedChains(replacedChains [][]*x509.Certificate) erro
 		}
 	}
 	return nil
-}
-
-// retryRateLimitedWrite repeats write while it returns ErrRateLimited, until ctx ends.
-func retryRateLimitedWrite(ctx context.Context, write func() (WriteResult, error)) (result WriteResult, err error) {
-	err = connpool.NewRetryGate().RunRequest(ctx, 0, ErrRateLimited, func() (err error) {
-		result, err = write()
-		return err
-	})
-	return result, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func (s *Session) revokeDescendantKeys(ctx context.Context, fingerprint wire.Dig
 		}
 		for _, revoke := range revocations {
 			send := func() (WriteResult, error) { return s.sendRevokeKey(ctx, s.company, revoke) }
-			if _, err := retryRateLimitedWrite(ctx, send); err != nil {
+			if _, err := connpool.RetryRequest(ctx, ErrRateLimited, send); err != nil {
 				return err
 			}
 		}

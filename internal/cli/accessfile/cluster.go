@@ -59,24 +59,18 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 	return access, nil
 }
 
-// readWithinRate repeats read while it exceeds the company's request rate, until ctx ends. Under a low quota, the
-// previous list page has exhausted that rate.
-func readWithinRate[Result any](ctx context.Context, read func() (Result, error)) (result Result, err error) {
-	err = connpool.NewRetryGate().RunRequest(ctx, 0, client.ErrRateLimited, func() (err error) {
-		result, err = read()
-		return err
-	})
-	return result, err
-}
-
+// listGrants and getPermissions wait for the company's request rate, which under a low quota the previous list page
+// has exhausted.
 func listGrants(ctx context.Context, session *client.Session, scope string) ([]client.ScopedGrant, error) {
-	return readWithinRate(ctx, func() ([]client.ScopedGrant, error) {
+	return connpool.RetryRequest(ctx, client.ErrRateLimited, func() ([]client.ScopedGrant, error) {
 		return session.ListGrants(ctx, client.GrantFilter{Scope: scope})
 	})
 }
 
 func getPermissions(ctx context.Context, session *client.Session, scope string) (client.Permission, error) {
-	return readWithinRate(ctx, func() (client.Permission, error) { return session.GetPermissions(ctx, scope) })
+	return connpool.RetryRequest(ctx, client.ErrRateLimited, func() (client.Permission, error) {
+		return session.GetPermissions(ctx, scope)
+	})
 }
 
 // AddIncompleteGrants searches the grants that the plan leaves unchanged for those whose grantees cannot decrypt every

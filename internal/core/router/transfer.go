@@ -136,12 +136,14 @@ func (r *Router) reportTransfers() {
 // behind its handshake and copies of the requests. Only a short call gains from an early error.
 func (c *memberChannel) mayBeQueued() bool {
 	r := c.router
-	isRecent := r.now.Sub(c.silenceTime) < maxEchoDelay
+	if r.now.Sub(c.silenceTime) >= maxEchoDelay {
+		return false
+	}
 	// Without another gateway, no probe can show that a packet was lost.
 	hasAlternative := slices.ContainsFunc(r.gateways, func(g *gateway) bool {
 		return g.canReach(c.member) && !c.isRoutedThrough(g)
 	})
-	return isRecent && (c.isTransferring() || hasAlternative && !r.host.HasCall(c.member))
+	return c.isTransferring() || hasAlternative && !r.host.HasCall(c.member)
 }
 
 // hasRunningTransfer reports an incomplete long message of which a part has arrived recently.

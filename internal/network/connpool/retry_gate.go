@@ -54,3 +54,14 @@ func (g RetryGate) RunRequest(ctx context.Context, timeout time.Duration, limitE
 	}
 	return err
 }
+
+// RetryRequest is RunRequest for a single request that has a result. It repeats it until ctx ends.
+func RetryRequest[Result any](
+	ctx context.Context, limitErr error, request func() (Result, error),
+) (result Result, err error) {
+	err = NewRetryGate().RunRequest(ctx, 0, limitErr, func() (err error) {
+		result, err = request()
+		return err
+	})
+	return result, err
+}

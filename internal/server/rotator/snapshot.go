@@ -2,7 +2,6 @@ package rotator
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -104,8 +103,8 @@ func (c *Credential) parseCredentials(s *snapshot) {
 // getBusyTime returns until when the lock in state, an administrator's record, keeps others from logging in as
 // username. After the lock's expiry, it leaves a successor the time to take over.
 func (c *Credential) getBusyTime(state client.GetResult, username string) time.Time {
-	o := credrotation.Observation{RecordTime: state.CreatedAt}
-	if json.Unmarshal(state.Value, &o.Record) != nil || !o.Record.IsLocked || o.Record.PendingUsername != username {
+	o := credrotation.Observation{Record: parseRecord(state.Secret).Record, RecordTime: state.CreatedAt}
+	if !o.Record.IsLocked || o.Record.PendingUsername != username {
 		return time.Time{}
 	}
 	return o.GetStartTime(c.policy).Add(2 * lockPollInterval)

@@ -64,8 +64,7 @@ func (a *fileAppender) appendBytes(data []byte) {
 		return
 	}
 	// Whole pages only: a page that is written again may have to wait for its writeback.
-	const pageBytes = 4096
-	if a.writeBuffer(int(a.getLength()/pageBytes*pageBytes - a.writtenBytes)); a.err == nil {
+	if a.writeBuffer(int(a.getLength()/diskfile.PageBytes*diskfile.PageBytes - a.writtenBytes)); a.err == nil {
 		a.pacer.waitForTurn()
 		// On Linux this waits for the previous writeback and starts the next.
 		_, err := a.file.SyncTo(a.writtenBytes)
