@@ -89,7 +89,9 @@ func TestGrantAndUnblockReplaceWrapsToLostKeyInInnerScopes(t *testing.T) {
 	plan := c.buildOwnPlan(owner)
 	c.requireWritten(owner.UnblockIdentity(c.ctx, scopeNamespace, grants[1].Grantee))
 	c.requireNames(c.openWorkload(2), key)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Len(t, plan.IncompleteGrants, 1) })
+	knownbugtest.ExpectFailure(t, `should have 1 item.*but has 0`, func(t require.TestingT) {
+		require.Len(t, plan.IncompleteGrants, 1)
+	})
 }
 
 func TestInterruptedGrantBesideBlockedGranteeIsReportedAndRepaired(t *testing.T) {
@@ -107,7 +109,9 @@ func TestInterruptedGrantBesideBlockedGranteeIsReportedAndRepaired(t *testing.T)
 	plan := c.buildOwnPlan(auditor)
 	c.requireRepairedGap(owner, reader.GetID())
 	c.requireNames(reader, key)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Len(t, plan.IncompleteGrants, 1) })
+	knownbugtest.ExpectFailure(t, `should have 1 item.*but has 0`, func(t require.TestingT) {
+		require.Len(t, plan.IncompleteGrants, 1)
+	})
 }
 
 func TestBlockThatWithholdsKeysFromGroupIsRefusedOrReported(t *testing.T) {
@@ -208,5 +212,7 @@ func TestAccessApplyWithholdsValueThatGranteeHasUndeleted(t *testing.T) {
 
 	require.NoError(t, owner.ChangeAccess(c.ctx, c.buildOwnPlan(owner).BuildChange(0)))
 	_, err = grantee.Get(c.ctx, key)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Error(t, err) })
+	knownbugtest.ExpectFailure(t, `^An error is expected but got nil`, func(t require.TestingT) {
+		require.Error(t, err)
+	})
 }

@@ -43,7 +43,9 @@ func TestDeletionAfterManyPurgesSucceeds(t *testing.T) {
 	})
 	before := c.describeNamespace(owner, namespace, "")
 	_, err := owner.DeleteNamespace(c.ctx, namespace)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	knownbugtest.ExpectFailure(t, `too many of its keys were purged recently`, func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 	require.ErrorIs(t, err, client.ErrRateLimited)
 	require.Equal(t, before, c.describeNamespace(owner, namespace, ""))
 }

@@ -71,7 +71,10 @@ func TestRollbackKeepsExpiryOfVersionDeletedBeforeSwitch(t *testing.T) {
 	secret = c.deleteValueBeforeSwitch(owner, 2*time.Hour)
 	c.rollBackTestKey(owner, secret.CreatedAt)
 	actual := c.requireValue(owner, "value").DeletionTime
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, secret.DeletionTime, actual) })
+	require.WithinRange(t, actual, secret.DeletionTime, secret.DeletionTime.Add(time.Hour))
+	knownbugtest.ExpectFailure(t, `^Not equal: expected: time`, func(t require.TestingT) {
+		require.Equal(t, secret.DeletionTime, actual)
+	})
 }
 
 func TestRollbackReportsNoEstimateAsExpiryTime(t *testing.T) {

@@ -117,7 +117,7 @@ func canRevokedAuthorityVote(t *testing.T, revision rules.Revision, isRevokedAsL
 
 func TestStolenOperatorKeyCannotUnlistRevokedAuthorityUnderProtocolVersion1(t *testing.T) {
 	canVote := canRevokedAuthorityVote(t, rules.Base, false)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, canVote) })
+	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, canVote) })
 }
 
 func TestStolenOperatorKeyCannotUnlistRevokedAuthority(t *testing.T) {
@@ -155,5 +155,7 @@ func TestEpochWithManyRevokedAuthoritiesFitsEarlierClients(t *testing.T) {
 		f.revokeBothKeys(member)
 	}
 	epochBytes := len(f.machine.GetHead().Epoch.Encoded)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, epochBytes, maxReleasedEpochBytes) })
+	knownbugtest.ExpectFailure(t, `^"17\d{3}" is not less than or equal to "16384"`, func(t require.TestingT) {
+		require.LessOrEqual(t, epochBytes, maxReleasedEpochBytes)
+	})
 }

@@ -24,5 +24,7 @@ func TestListOfOwnGrantsScansNoOtherScopes(t *testing.T) {
 	}
 	result := f.requireRead(wire.Code_CODE_OK, f.Companies[1].Operator, buildGrantListQuery("org1/", ""))
 	require.Empty(t, result.ScopeGrants)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, result.List.NextAfter) })
+	knownbugtest.ExpectFailure(t, `^Should be empty, but was org1/default/`, func(t require.TestingT) {
+		require.Empty(t, result.List.NextAfter)
+	})
 }

@@ -16,7 +16,9 @@ func TestVersionAfterRestoreFits32Bits(t *testing.T) {
 	f := newFixture(t)
 	f.machine.genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: f.now.UnixNano()}}}
 	version := f.applyOperations(buildPut(testKey, "x")).Operations[0].Version
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.LessOrEqual(t, version, uint64(math.MaxInt32)) })
+	knownbugtest.ExpectFailure(t, `^"\d{16}" is not less than or equal`, func(t require.TestingT) {
+		require.LessOrEqual(t, version, uint64(math.MaxInt32))
+	})
 }
 
 func TestEpochsAreBoundedByStorageQuota(t *testing.T) {
@@ -26,5 +28,7 @@ func TestEpochsAreBoundedByStorageQuota(t *testing.T) {
 	initialCount := countRecords()
 	f.executeBlock(f.signRotation(0))
 	finalCount := countRecords()
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, initialCount, finalCount) })
+	knownbugtest.ExpectFailure(t, `expected: 1 actual : 2$`, func(t require.TestingT) {
+		require.Equal(t, initialCount, finalCount)
+	})
 }

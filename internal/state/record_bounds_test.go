@@ -118,5 +118,7 @@ func TestAuditAnchorsAreBoundedByStorageQuota(t *testing.T) {
 	initialCount := f.countRecords(tableAudit)
 	f.applyInBatches(audit.AnchorInterval, wire.MaxOperationCount, overwriteKey)
 	finalCount := f.countRecords(tableAudit)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, initialCount, finalCount) })
+	knownbugtest.ExpectFailure(t, `expected: 4 actual : 5$`, func(t require.TestingT) {
+		require.Equal(t, initialCount, finalCount)
+	})
 }

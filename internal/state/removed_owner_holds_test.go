@@ -63,7 +63,9 @@ func TestRestoreHoldsGrantOfReturnedCompanyInNamespaceOfRemovedOne(t *testing.T)
 
 func TestRestoreHoldsGrantOfRemovedOwnerUnderProtocolVersion1(t *testing.T) {
 	readers := listReadersOfRemovedOwner(t, rules.Base)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, readers, "spiffe://org5.example/") })
+	knownbugtest.ExpectFailure(t, `should not contain "spiffe://org5.example/"`, func(t require.TestingT) {
+		require.NotContains(t, readers, "spiffe://org5.example/")
+	})
 }
 
 // A removed company cannot confirm a restore, and its namespaces honor no grant without its confirmation.
@@ -86,5 +88,7 @@ func TestRestoreKeepsGrantOfOwnerThatWasRemovedAfterSource(t *testing.T) {
 	f.restoreAfter(time.Minute, statements)
 	result, answer := f.readAt(reader, query, mvcc.Latest)
 	require.False(t, answer.IsReaderRevoked)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, wire.Code_CODE_NOT_FOUND, result.Code) })
+	knownbugtest.ExpectFailure(t, `expected: 2 actual : 4$`, func(t require.TestingT) {
+		require.Equal(t, wire.Code_CODE_NOT_FOUND, result.Code)
+	})
 }

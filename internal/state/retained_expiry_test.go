@@ -42,5 +42,7 @@ func TestUndeleteCanKeepExplicitExpiryThatHasPassed(t *testing.T) {
 func TestUndeleteKeepsExplicitExpiryUnderProtocolVersion1(t *testing.T) {
 	f, _ := undeleteAfterExpiry(t, rules.Base)
 	version := f.readVersion(1)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, version.IsDeleted) })
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
+		require.True(t, version.IsDeleted)
+	})
 }

@@ -71,5 +71,7 @@ func TestFullWorkQuotaIsAvailableWhileLogTimeStands(t *testing.T) {
 	for index := range 30 {
 		code = f.executeBlock(f.signTransaction(f.owner, buildUnusedRevocations(fmt.Sprint("unused", index, "-"), 10)...))[0].Code
 	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, wire.Code_CODE_OK, code) })
+	knownbugtest.ExpectFailure(t, `expected: 1 actual : 11$`, func(t require.TestingT) {
+		require.Equal(t, wire.Code_CODE_OK, code)
+	})
 }

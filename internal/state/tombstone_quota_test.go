@@ -77,5 +77,7 @@ func TestTombstonesAreBoundedByQuotaUnderProtocolVersion1(t *testing.T) {
 		code = f.putAndPurgeBatch(first, maxPurgeCount)
 	}
 	require.Contains(t, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_QUOTA_EXCEEDED}, code)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, wire.Code_CODE_QUOTA_EXCEEDED, code) })
+	knownbugtest.ExpectFailure(t, `expected: 40 actual : 1$`, func(t require.TestingT) {
+		require.Equal(t, wire.Code_CODE_QUOTA_EXCEEDED, code)
+	})
 }

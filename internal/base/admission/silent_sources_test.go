@@ -26,5 +26,7 @@ func TestManySilentSourcesDelayNoOther(t *testing.T) {
 		time.Sleep(config.MaxDuration)
 	})
 	require.LessOrEqual(t, waitDuration, config.MaxDuration)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, waitDuration, config.TargetDuration) })
+	knownbugtest.ExpectFailure(t, `^"2s" is not less than "1s"`, func(t require.TestingT) {
+		require.Less(t, waitDuration, config.TargetDuration)
+	})
 }

@@ -48,5 +48,5 @@ func TestJournalThatMissedRevocationIsNotComplete(t *testing.T) {
 	restore := c.planRestore(0, c.exportDisk(lastMember, first.Sequence))
 	_, isComplete, err := c.loadCompany(0).readJournals(restore.plan, restore.source, nil)
 	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isComplete) })
+	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isComplete) })
 }

@@ -46,5 +46,6 @@ func TestLaggingSurvivorConfirmsSourceAfterMembershipCommand(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "export")
 	info, err := c.loadCompany(0).ExportWithLaterBlocks(t.Context(), path, first.Sequence, nil)
 	require.True(t, err != nil || info.LockedSequence == last.Sequence, "the export omits a decision")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	const failurePattern = `no certificate of the epoch of sequence 1 covers the blocks up to 2`
+	knownbugtest.ExpectFailure(t, failurePattern, func(t require.TestingT) { require.NoError(t, err) })
 }

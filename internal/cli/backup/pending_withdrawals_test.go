@@ -112,7 +112,7 @@ func TestEnterKeepsRemovedGrantThatOnlyDiskHolds(t *testing.T) {
 	genesis, trustPath := c.restoreAndReadmitLastMember()
 	require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
 	pending := c.listPending(lastMember)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `{} does not contain "TRUST_KIND_GRANT_LIMIT`, func(t require.TestingT) {
 		require.Contains(t, pending, "TRUST_KIND_GRANT_LIMIT "+principal)
 	})
 }

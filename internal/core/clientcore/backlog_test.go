@@ -78,5 +78,7 @@ func TestHopelessBacklogIsRefusedWhileEveryFrameExpires(t *testing.T) {
 	f.delayReplies(3 * time.Second)
 	reads := f.startRepeatedly(600, 10*time.Millisecond, f.startDefaultGet)
 	admittedCount := len(listAdmitted(t, reads))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, admittedCount, len(reads)) })
+	knownbugtest.ExpectFailure(t, `^"600" is not less than "600"`, func(t require.TestingT) {
+		require.Less(t, admittedCount, len(reads))
+	})
 }

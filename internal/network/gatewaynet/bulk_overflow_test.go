@@ -17,7 +17,7 @@ func TestLinkDropsNoFragmentOfManyLargeWrites(t *testing.T) {
 	for index := range uint64(hostCount * bytesPerHost / channel.MaxFragmentBytes) {
 		queue.pushPacket(channel.Packet{Kind: channel.RecordPacket, Address: index % hostCount, Body: body})
 	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `^"134\d{6}" is not greater than or equal`, func(t require.TestingT) {
 		require.GreaterOrEqual(t, queue.byteCount, hostCount*bytesPerHost)
 	})
 }

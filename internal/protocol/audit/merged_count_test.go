@@ -18,7 +18,7 @@ func TestMergedCountIncludesReadsOfDifferentQuorums(t *testing.T) {
 	merger.EndGeneration()
 	reads := merger.EndGeneration()
 	require.Len(t, reads, 1)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `expected: int\(7\) actual : uint64\(0x5\)`, func(t require.TestingT) {
 		require.EqualValues(t, memberCount, reads[0].GetCount(faultCount))
 	})
 }

@@ -57,5 +57,7 @@ func TestFeedEndsAfterDeletionOfUnwatchedNamespace(t *testing.T) {
 		require.NoError(t, err)
 	})
 	require.NoError(t, startErr)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.ErrorIs(t, pollErr, client.ErrNotFound) })
+	knownbugtest.ExpectFailure(t, `"not found" in chain but got nil`, func(t require.TestingT) {
+		require.ErrorIs(t, pollErr, client.ErrNotFound)
+	})
 }

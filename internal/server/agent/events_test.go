@@ -308,5 +308,7 @@ func (f *fixture) testGrantKeepsLastRotationTime(t *testing.T) {
 	_, err := f.session.Grant(endtoend.NewContext(t), "org1/default/granted-static/", grant)
 	require.NoError(t, err)
 	actual := readRotationTime()
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, expected, actual) })
+	knownbugtest.ExpectFailure(t, `expected: "\d{4}-\S+Z" actual : "\d{4}-\S+Z"`, func(t require.TestingT) {
+		require.Equal(t, expected, actual)
+	})
 }

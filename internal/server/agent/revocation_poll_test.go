@@ -233,7 +233,8 @@ func TestPollsOfSeveralAgentsStayWithinQuota(t *testing.T) {
 		agents.Wait()
 		requestsPerSecond = float64(cluster.readCount) / time.Since(startTime).Seconds()
 	})
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	require.Less(t, requestsPerSecond, 2.25*maxRequestsPerSecond)
+	knownbugtest.ExpectFailure(t, `is not less than "20"`, func(t require.TestingT) {
 		require.Less(t, requestsPerSecond, float64(maxRequestsPerSecond))
 	})
 }

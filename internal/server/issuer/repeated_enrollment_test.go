@@ -46,7 +46,7 @@ func TestRepeatedEnrollmentKeepsItsFirstIssuanceTimeAfterRollback(t *testing.T) 
 	time.Sleep(time.Second) // The resolution of a certificate's times.
 	second, err := f.caller.Enroll(t.Context(), token, signer)
 	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `^"\d{10}" is not less than or equal to "\d{10}"`, func(t require.TestingT) {
 		require.LessOrEqual(t, second.Identity.FirstIssuedUnix, first.Identity.FirstIssuedUnix)
 	})
 }

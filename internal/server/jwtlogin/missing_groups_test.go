@@ -65,6 +65,8 @@ func TestLoginKeepsGroupThatMayBeBlocked(t *testing.T) {
 	require.Contains(t, listGroups(""), "contractors")
 	for _, role := range []string{filtered.Role, constant.Role} {
 		groups := listGroups(role)
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, groups, "contractors", role) })
+		knownbugtest.ExpectFailure(t, `{"staff"} does not contain "contractors"`, func(t require.TestingT) {
+			require.Contains(t, groups, "contractors", role)
+		})
 	}
 }

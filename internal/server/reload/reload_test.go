@@ -146,6 +146,6 @@ func TestSecondReloadKeepsLastServingConfigurationAsFallback(t *testing.T) {
 		}
 		close(isIssuerUp)
 		synctest.Wait()
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Empty(t, result) })
+		knownbugtest.ExpectFailure(t, `^Should be empty`, func(t require.TestingT) { require.Empty(t, result) })
 	})
 }

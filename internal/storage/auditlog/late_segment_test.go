@@ -18,5 +18,7 @@ func TestReadsOfPreviousClusterAfterEarlierReleasesPlanAreArchived(t *testing.T)
 	renameMarkers(t, fileSystem, wire.Digest{1}, nil)
 	reads := recordReadAndList(t, newClusterRecorder(fileSystem, wire.Digest{2}, restore), "org1/default/current")
 	require.Contains(t, reads, "get org1/default/current 0")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, reads, "get org1/default/previous 0") })
+	knownbugtest.ExpectFailure(t, `should not contain "get org1/default/previous 0"`, func(t require.TestingT) {
+		require.NotContains(t, reads, "get org1/default/previous 0")
+	})
 }

@@ -181,6 +181,8 @@ func TestReadsDroppedOnFullDiskLeaveGapAfterRestart(t *testing.T) {
 		reads, _ := listReads(t, recorder)
 		require.NotContains(t, reads, "get org1/default/dropped 0")
 		hasGap := slices.ContainsFunc(reads, func(read string) bool { return strings.HasPrefix(read, "gap") })
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, hasGap, "reads=%q", reads) })
+		knownbugtest.ExpectFailure(t, `^Should be true Messages: reads=\["restart 0"\]`, func(t require.TestingT) {
+			require.True(t, hasGap, "reads=%q", reads)
+		})
 	})
 }

@@ -150,5 +150,7 @@ func TestStartOutlastsDamagedInodesOfBothKeyCopies(t *testing.T) {
 	path := directory.getKeyPath(key.PrivateKey[ed25519.SeedSize:])
 	_, err := openDirectory(t, disktest.DamageInode(disktest.DamageInode(disk, path), path+mirrorSuffix)).LoadSigningKeys()
 	require.NotErrorIs(t, err, diskfile.ErrCorrupt, "expected the data to stay for fsck")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	knownbugtest.ExpectFailure(t, `signing key file \S+: bad message$`, func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }

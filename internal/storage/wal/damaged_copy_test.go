@@ -76,7 +76,9 @@ func TestLostFrameBeforeLastOneCostsNoDisk(t *testing.T) {
 		disk, _, _ := writeWALAndCutPower(t, 3500)
 		disk.pageOffset = diskfile.PageBytes
 		_, _, err := Open(disk, testPath)
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		knownbugtest.ExpectFailure(t, `synced frame at offset \d+ is damaged`, func(t require.TestingT) {
+			require.NoError(t, err)
+		})
 	})
 }
 
@@ -86,7 +88,9 @@ func TestMirroredLastFrameWithUnreadableMarkerCostsNoDisk(t *testing.T) {
 		wal, _ := writeMirroredWAL(t, disk, 40)
 		disk.path = wal.getSegmentPath(lastSegmentIndex)
 		_, _, err := Open(disk, testPath)
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+		knownbugtest.ExpectFailure(t, `damage may have erased records`, func(t require.TestingT) {
+			require.NoError(t, err)
+		})
 	})
 }
 
@@ -95,7 +99,7 @@ func TestSegmentWithDamagedInodeIsReplaced(t *testing.T) {
 	wal, _ := writeMirroredWAL(t, disk, 40)
 	_, _, err := Open(disktest.DamageInode(disk, wal.getSegmentPath(6)), testPath)
 	require.NotErrorIs(t, err, diskfile.ErrCorrupt, "expected the data to stay for fsck")
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	knownbugtest.ExpectFailure(t, `6\.wal: bad message$`, func(t require.TestingT) { require.NoError(t, err) })
 }
 
 func TestWALWorksBesideMirrorWithDamagedInode(t *testing.T) {

@@ -60,7 +60,9 @@ func TestDeniedAccessApplyIsRecorded(t *testing.T) {
 	result := cluster.RunCommand(0, "access", "apply", accessPath, "--config", filepath.Join(directory, "client.toml"))
 	require.Contains(t, result.Stderr, "does not have the permission admin")
 	writes := listDeniedWrites(t, cluster, 0)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, writes, "grant org1/default") })
+	knownbugtest.ExpectFailure(t, `\(nil\) does not contain "grant org1/default"`, func(t require.TestingT) {
+		require.Contains(t, writes, "grant org1/default")
+	})
 	testDeniedRewrapOfAllNamespacesIsRecorded(t, cluster, filepath.Join(directory, "client.toml"))
 }
 
@@ -70,5 +72,7 @@ func testDeniedRewrapOfAllNamespacesIsRecorded(t *testing.T, cluster *Cluster, c
 	result := cluster.RunCommand(0, "company", "rewrap", "--config", configPath)
 	require.Contains(t, result.Stderr, "has access to no namespace")
 	writes := listDeniedWrites(t, cluster, 0)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Greater(t, len(writes), len(previousWrites)) })
+	knownbugtest.ExpectFailure(t, `^"0" is not greater than "0"`, func(t require.TestingT) {
+		require.Greater(t, len(writes), len(previousWrites))
+	})
 }

@@ -3,6 +3,7 @@ package knownbugtest
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -13,15 +14,30 @@ type recordingTest struct {
 
 func (r *recordingTest) Errorf(string, ...any) { r.hasFailed = true }
 
-func TestExpectFailureInvertsTheCheck(t *testing.T) {
-	openBug := &recordingTest{TB: t}
-	ExpectFailure(openBug, func(t require.TestingT) {
+func TestExpectFailureAcceptsOnlyTheNamedFailure(t *testing.T) {
+	const pattern = `^Not equal: expected: 1 actual : 2$`
+	showBug := func(t require.TestingT) {
 		require.Equal(t, 1, 2)
 		panic("require did not end the check")
-	})
-	require.False(t, openBug.hasFailed)
-
-	fixedBug := &recordingTest{TB: t}
-	ExpectFailure(fixedBug, func(t require.TestingT) { require.Equal(t, 1, 1) })
-	require.True(t, fixedBug.hasFailed)
+	}
+	for name, test := range map[string]struct {
+		pattern    string
+		check      func(t require.TestingT)
+		isAccepted bool
+	}{
+		"open bug":      {pattern, showBug, true},
+		"fixed bug":     {pattern, func(t require.TestingT) { require.Equal(t, 1, 1) }, false},
+		"other failure": {pattern, func(t require.TestingT) { require.Equal(t, 1, 3) }, false},
+		"further failure": {pattern, func(t require.TestingT) {
+			assert.Equal(t, 1, 2)
+			assert.Equal(t, 1, 3)
+		}, false},
+		"match in the stack trace": {`expect_failure_test`, showBug, false},
+		"empty pattern":            {`.*`, showBug, false},
+		"invalid pattern":          {`(`, showBug, false},
+	} {
+		recorder := &recordingTest{TB: t}
+		ExpectFailure(recorder, test.pattern, test.check)
+		require.Equal(t, test.isAccepted, !recorder.hasFailed, name)
+	}
 }

@@ -25,7 +25,9 @@ func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
 	s.Kill(replaced)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.Equal(t, s.GetCommittedSequence(), s.GetStatus(added).ExecutedSequence)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.GetStatus(0).Epoch.IsVoter(added)) })
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
+		require.True(t, s.GetStatus(0).Epoch.IsVoter(added))
+	})
 }
 
 func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
@@ -48,7 +50,9 @@ func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
 	s.AddMember(returning, -1)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.True(t, running.isRunning())
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.ledger.getLatestEpoch().IsVoter(returning)) })
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
+		require.True(t, s.ledger.getLatestEpoch().IsVoter(returning))
+	})
 }
 
 // Two members have prepared the put, and the disks of the others take no record.
@@ -63,7 +67,9 @@ func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
 	requireVersion(t, s, 1, 1)
 	read := s.Get(0)
 	require.NoError(t, s.RunFor(5*time.Second))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
+		require.NotNil(t, read.Result)
+	})
 }
 
 // Two members have locked a block, and their disks fill before their COMMITs leave. They have no room for the segment that a start opens.
@@ -88,7 +94,9 @@ func TestOtherKeysAreReadableAfterRestartOnFullDisks(t *testing.T) {
 	}
 	read := s.Get(1)
 	require.NoError(t, s.RunFor(5*time.Second))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
+		require.NotNil(t, read.Result)
+	})
 }
 
 // Nothing that the two replicas can reach tells this from a rollback of both disks.
@@ -102,7 +110,7 @@ func TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent(t *testing.T) {
 	}
 	write := s.Put(0)
 	require.NoError(t, s.RunFor(10*time.Second))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, write.IsDone) })
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) { require.True(t, write.IsDone) })
 }
 
 // The signed deadline is that of a host whose clock is two minutes ahead.
@@ -114,5 +122,7 @@ func TestWriteOfHostWithFastClockEndsWithinTwoMinutes(t *testing.T) {
 	require.NoError(t, s.RunFor(2*time.Minute+time.Second))
 	s.Heal()
 	require.NoError(t, s.RunFor(30*time.Second))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Nil(t, write.recordedResult) })
+	knownbugtest.ExpectFailure(t, `^Expected nil, but got`, func(t require.TestingT) {
+		require.Nil(t, write.recordedResult)
+	})
 }

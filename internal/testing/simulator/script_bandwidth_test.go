@@ -277,5 +277,7 @@ func TestLargePutOnVerySlowLinksReplacesNoPrimary(t *testing.T) {
 	s.BlockClients(0)
 	write := s.Put(0)
 	require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return write.IsDone }))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, s.GetStatus(1).View) })
+	knownbugtest.ExpectFailure(t, `^Should be zero, but was [12]$`, func(t require.TestingT) {
+		require.Zero(t, s.GetStatus(1).View)
+	})
 }

@@ -51,7 +51,8 @@ func TestBacklogBeyondTheQueueIsSentOnce(t *testing.T) {
 	for seed := uint64(1); seed < 8 && resendCount == 0; seed++ {
 		resendCount = countBacklogResends(t, seed)
 	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, resendCount) })
+	require.LessOrEqual(t, resendCount, uint64(28), "more than one resend per write")
+	knownbugtest.ExpectFailure(t, `^Should be zero`, func(t require.TestingT) { require.Zero(t, resendCount) })
 }
 
 func countBacklogResends(t *testing.T, seed uint64) uint64 {

@@ -174,5 +174,8 @@ func measureWriteBehindOverdueWrite(t *testing.T, clockLead time.Duration) time.
 func TestByzantinePrimaryStallsWritesBrieflyBesideSkewedClocks(t *testing.T) {
 	require.Less(t, measureWriteBehindOverdueWrite(t, 14*time.Second), time.Second)
 	latency := measureWriteBehindOverdueWrite(t, 21*time.Second)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, latency, time.Second) })
+	require.Less(t, latency, 10*time.Second)
+	knownbugtest.ExpectFailure(t, `is not less than "1s"`, func(t require.TestingT) {
+		require.Less(t, latency, time.Second)
+	})
 }

@@ -64,7 +64,7 @@ func TestSurgeOfManyHostsKeepsGoodputFromItsStart(t *testing.T) {
 	offerCheckedLoad(t, s, 3*saturation, time.Second/2, onTimeLatency)
 	onset := offerCheckedLoad(t, s, 3*saturation, time.Second, onTimeLatency)
 	offerCheckedLoad(t, s, 3*saturation, onTimeLatency, onTimeLatency)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `is not greater than "654"`, func(t require.TestingT) {
 		require.Greater(t, onset.onTimeReadCount, saturation*10/11*9/10)
 	})
 }

@@ -252,7 +252,10 @@ func TestNewHostReadsBesideSaturatedSiteLink(t *testing.T) {
 	s.addClient()
 	read, startTime := s.startRead(s.clients[hostCount], buildGet(0)), s.now
 	require.NoError(t, s.RunUntil(time.Minute, func() bool { return read.Result != nil }))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, s.now-startTime, 5*time.Second) })
+	require.Less(t, s.now-startTime, 25*time.Second)
+	knownbugtest.ExpectFailure(t, `is not less than "5s"`, func(t require.TestingT) {
+		require.Less(t, s.now-startTime, 5*time.Second)
+	})
 }
 
 func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
@@ -305,5 +308,7 @@ func TestPausedPrimaryStallsHostsOfItsEmbeddedGatewayBriefly(t *testing.T) {
 	s.scheduleAfter(50*time.Millisecond, func() { s.Pause(0) })
 	longest := measureLongestWrite(t, s, 300*time.Millisecond)
 	require.Less(t, longest, 500*time.Millisecond)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, longest, 150*time.Millisecond) })
+	knownbugtest.ExpectFailure(t, `is not less than "150ms"`, func(t require.TestingT) {
+		require.Less(t, longest, 150*time.Millisecond)
+	})
 }

@@ -24,7 +24,9 @@ func TestShortOverloadCausesNoDial(t *testing.T) {
 	read := s.Get(0)
 	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return read.Result != nil }))
 	require.LessOrEqual(t, s.clients[0].router.dialCount, 3)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Zero(t, s.clients[0].router.dialCount) })
+	knownbugtest.ExpectFailure(t, `^Should be zero, but was [1-3]$`, func(t require.TestingT) {
+		require.Zero(t, s.clients[0].router.dialCount)
+	})
 }
 
 func TestOnlyGatewayThatLosesPacketDelaysReadBriefly(t *testing.T) {
@@ -124,7 +126,9 @@ func TestOverloadOfBusyServersEndsWithinSeconds(t *testing.T) {
 	t.Parallel()
 	recoveryTime := measureRecovery(t, 0, 60, 2*time.Second)
 	require.Less(t, recoveryTime, 29*time.Second)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, recoveryTime, 10*time.Second) })
+	knownbugtest.ExpectFailure(t, `is not less than "10s"`, func(t require.TestingT) {
+		require.Less(t, recoveryTime, 10*time.Second)
+	})
 }
 
 // A replica refuses handshakes until it has its certificate.

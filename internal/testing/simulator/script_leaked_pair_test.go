@@ -85,5 +85,7 @@ func TestPairThatIsInstalledAfterRevocationIsReplacedAfterRestart(t *testing.T) 
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.NoError(t, s.Converge())
 	activeKey := s.ledger.getLatestEpoch().GetActiveKey(member)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isLeaked(activeKey)) })
+	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) {
+		require.False(t, isLeaked(activeKey))
+	})
 }

@@ -72,7 +72,7 @@ func TestM2LargerListStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
 
 func TestReplacementStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
 	write := putAfterMissedPromotion(t, startClusterWithSpare(t, 7), 7, 6)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `the new list saved a write`, func(t require.TestingT) {
 		require.Nil(t, write.recordedResult, "the new list saved a write while the previous one had a quorum")
 	})
 }
@@ -84,5 +84,7 @@ func TestReplacementCompletesBesideFaultCountStoppedVoters(t *testing.T) {
 	s.AddMember(added, replaced)
 	require.NoError(t, s.RunFor(3*time.Second))
 	requireSavedPut(t, s, 0)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.True(t, s.ledger.getLatestEpoch().IsVoter(added)) })
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
+		require.True(t, s.ledger.getLatestEpoch().IsVoter(added))
+	})
 }

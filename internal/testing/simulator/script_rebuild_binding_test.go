@@ -77,5 +77,5 @@ func TestRebuildingReplicaRefusesBindingUnderNewerRevokedAuthority(t *testing.T)
 	checkBinding, _ := startRebuild()
 	require.False(t, s.GetStatus(rebuildingMember).Peers[revokedMember].IsBound)
 	isAccepted := checkBinding(&binding)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.False(t, isAccepted) })
+	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isAccepted) })
 }

@@ -56,5 +56,7 @@ func TestLargestValueCrossesSlowHostLinkBeforeItsDeadline(t *testing.T) {
 	s.clients[0].uplink.bytesPerSecond = 100 << 10
 	write := s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, 55*time.Second)
 	require.NoError(t, s.RunFor(90*time.Second))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, write.recordedResult) })
+	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
+		require.NotNil(t, write.recordedResult)
+	})
 }

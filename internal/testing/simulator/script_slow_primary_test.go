@@ -17,5 +17,7 @@ func TestSaturatedBackupsReplacePrimaryWithSlowDisk(t *testing.T) {
 	s.options.ValuePaddingBytes, s.options.IsSaturated = 12<<10, true
 	s.SetDiskLatency(0, 100*time.Millisecond)
 	require.Greater(t, slices.Max(writer.measureLatencies(t, 2*time.Second)), maxExecutionLatency)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotZero(t, s.GetPrimary()) })
+	knownbugtest.ExpectFailure(t, `^Should not be zero`, func(t require.TestingT) {
+		require.NotZero(t, s.GetPrimary())
+	})
 }

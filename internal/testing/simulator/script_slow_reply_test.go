@@ -41,5 +41,7 @@ func TestChangingKeyIsReadableBesideRepliesSlowerThanHistory(t *testing.T) {
 	s.scheduleEvery(100*time.Millisecond, func() { s.Put(0) })
 	require.NotNil(t, readKey(1).Result)
 	read := readKey(0)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
+		require.NotNil(t, read.Result)
+	})
 }

@@ -20,5 +20,7 @@ func TestLastWrittenKeyIsReadableWhileReplicasAreSplit(t *testing.T) {
 	read, otherRead := s.Get(0), s.Get(1)
 	require.NoError(t, s.RunFor(5*time.Second))
 	require.NotNil(t, otherRead.Result)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotNil(t, read.Result) })
+	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
+		require.NotNil(t, read.Result)
+	})
 }

@@ -257,7 +257,10 @@ func TestVerySlowDisksOfBackupsCauseFewViewChanges(t *testing.T) {
 		for seed := uint64(0); seed < 30 && viewChangeCount < 5; seed++ {
 			viewChangeCount = countViewChangesOnSlowDisks(t, seed, 1500*time.Millisecond, writeInterval)
 		}
-		knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, viewChangeCount, uint64(5)) })
+		require.LessOrEqual(t, viewChangeCount, uint64(10))
+		knownbugtest.ExpectFailure(t, `is not less than "5"`, func(t require.TestingT) {
+			require.Less(t, viewChangeCount, uint64(5))
+		})
 	}
 }
 

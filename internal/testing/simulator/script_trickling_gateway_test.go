@@ -16,5 +16,7 @@ func TestGatewayThatPassesFragmentsSlowlyIsLeft(t *testing.T) {
 	s.options.ValuePaddingBytes = 300 << 10
 	write, startTime := s.Put(0), s.now
 	require.NoError(t, s.RunUntil(25*time.Second, func() bool { return write.IsDone }))
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Less(t, s.now-startTime, 5*time.Second) })
+	knownbugtest.ExpectFailure(t, `is not less than "5s"`, func(t require.TestingT) {
+		require.Less(t, s.now-startTime, 5*time.Second)
+	})
 }

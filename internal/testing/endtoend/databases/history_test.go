@@ -81,7 +81,7 @@ func (f *fixture) testDeletedValueStaysUnreadable(t *testing.T) {
 		changes = append(changes, batch...)
 	}
 	publication := changes[slices.IndexFunc(changes, isPut)]
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) {
 		for _, change := range changes {
 			require.False(t, change.Kind == client.ChangeUndelete && change.Sequence < publication.Sequence)
 		}
@@ -123,7 +123,9 @@ func (f *fixture) testDeleteWithEarlierReleasesRecord(t *testing.T) {
 	f.editRecord(t, rotation, func(record *credrotation.Record) { record.Version, record.PublishedPassword = 0, "" })
 	f.commitOperations(t, client.NewDelete(rotation.Key))
 	published := f.rotateOnce(t, rotation)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, current, published) })
+	knownbugtest.ExpectFailure(t, `expected: \S+Username:"a".* actual : \S+Username:"b"`, func(t require.TestingT) {
+		require.Equal(t, current, published)
+	})
 }
 
 func (f *fixture) testDestroyedValueIsRotated(t *testing.T) {

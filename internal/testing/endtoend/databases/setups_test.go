@@ -50,7 +50,9 @@ func (f *fixture) testRepairedAdministratorIsCurrent(t *testing.T) {
 	require.NoError(t, redis.server.logIn(t.Context(), published))
 	time.Sleep(12 * time.Second) // The rotator tests one login every 10 s.
 	status := f.readStatus(t, rotation)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Equal(t, "current", status.State) })
+	knownbugtest.ExpectFailure(t, `expected: "current" actual : "failing"`, func(t require.TestingT) {
+		require.Equal(t, "current", status.State)
+	})
 }
 
 // attachServer saves the URL of s under keys with name, which no other server may have.
@@ -151,7 +153,9 @@ func (f *fixture) testLaggingStandby(t *testing.T) {
 	require.NoError(t, standby.logIn(t.Context(), previous))
 	published := f.rotateOnce(t, rotation)
 	err := standby.logIn(t.Context(), published)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NoError(t, err) })
+	knownbugtest.ExpectFailure(t, `password authentication failed`, func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }
 
 func (f *fixture) testPublicationWaitsForStandby(t *testing.T) {

@@ -67,5 +67,7 @@ func TestExpiryIsDeliveredBesideBacklogOfAnotherCompany(t *testing.T) {
 		require.NoError(t, err)
 		kinds = append(kinds, change.Kind)
 	}
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.Contains(t, kinds, client.ChangeExpire) })
+	knownbugtest.ExpectFailure(t, `{"put"} does not contain "expire"`, func(t require.TestingT) {
+		require.Contains(t, kinds, client.ChangeExpire)
+	})
 }

@@ -115,5 +115,7 @@ func (f *fixture) testReimportAfterEarlierReleasesGrant(t *testing.T) {
 
 	vault.storeKey("key", "", `{"value":"1"}`, `{"value":"2"}`)
 	output := importVault(1)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) { require.NotContains(t, output, "1 skipped") })
+	knownbugtest.ExpectFailure(t, `already has a different history: version 2 differs`, func(t require.TestingT) {
+		require.NotContains(t, output, "1 skipped")
+	})
 }

@@ -162,7 +162,7 @@ func TestC9ReplicaOnForkWithOwnMemberListRecovers(t *testing.T) {
 	// The session of WaitUntilServing may have followed the fork's list. This put needs all five running members.
 	endtoend.PutValue(t, c.OpenSession(3), "org4/default/password", []byte("cluster"))
 	c.startCompanies(forked, 6)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `has not left the fork`, func(t require.TestingT) {
 		require.Eventually(t, func() bool {
 			movedPaths, err := filepath.Glob(c.getPath(forked, "*/corrupt-*"))
 			return err == nil && len(movedPaths) > 0

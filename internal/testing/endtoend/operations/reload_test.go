@@ -139,7 +139,7 @@ func testReloadWithInvalidLoadedFileStopsNoServer(t *testing.T, processID int, l
 	sendHangup(t, processID, logPath, "cannot reload")
 	log, err := os.ReadFile(logPath)
 	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, func(t require.TestingT) {
+	knownbugtest.ExpectFailure(t, `cannot reload.* should not contain "restarting"`, func(t require.TestingT) {
 		require.NotContains(t, string(log[len(previousLog):]), "restarting")
 	})
 }
