@@ -37,11 +37,14 @@ type modelValue struct {
 	// scope is that of the value's data key.
 	scope  string
 	isLive bool
+	// isUndeleted reports an undelete without a copy, and isDeniedToUndeleter that its signer could not decrypt.
+	isUndeleted, isDeniedToUndeleter bool
 }
 
 // decryptionModel predicts who can decrypt from the grants, the blocks and each value's scope.
 type decryptionModel struct {
 	*testCluster
+	revision   rules.Revision
 	random     *rand.Rand
 	owner      *client.Session
 	readers    []*modelReader
@@ -68,9 +71,10 @@ func (r *modelReader) findOutermostGrant(key string) string {
 	return ""
 }
 
-func newDecryptionModel(c *testCluster, seed uint64) *decryptionModel {
+func newDecryptionModel(c *testCluster, revision rules.Revision, seed uint64) *decryptionModel {
+	c.SetRules(revision)
 	m := &decryptionModel{
-		testCluster: c, random: rand.New(rand.NewPCG(seed, 0)), values: map[string]*modelValue{},
+		testCluster: c, revision: revision, random: rand.New(rand.NewPCG(seed, 0)), values: map[string]*modelValue{},
 		hasScope: map[string]bool{scopeNamespace: true}, hasLostKey: map[int]bool{},
 	}
 	for index, member := range []int{0, 1, 1, 2} {
@@ -105,6 +109,7 @@ func (m *decryptionModel) openSessions() {
 
 // moveToInnermostScope follows a put or a copy of key.
 func (m *decryptionModel) moveToInnermostScope(key string) {
+	m.values[key].isUndeleted, m.values[key].isDeniedToUndeleter = false, false
 	for _, scope := range modelScopes {
 		if m.hasScope[scope] && containsKey(scope, key) {
 			m.values[key].scope = scope
@@ -112,10 +117,22 @@ func (m *decryptionModel) moveToInnermostScope(key string) {
 	}
 }
 
+// isWithheld reports whether no grant or repair copies the value of key.
+func (m *decryptionModel) isWithheld(key string) bool {
+	value := m.values[key]
+	if m.revision.Has(rules.UndeleteAccess) || !value.isUndeleted {
+		return value.isDeniedToUndeleter
+	}
+	return slices.ContainsFunc(modelScopes, func(scope string) bool {
+		hasGrant := func(reader *modelReader) bool { return reader.hasGrant[scope] }
+		return containsKey(scope, key) && len(scope) > len(value.scope) && slices.ContainsFunc(m.readers, hasGrant)
+	})
+}
+
 // copyOuterValues follows the pass of a grant over the values in scope.
 func (m *decryptionModel) copyOuterValues(scope string) {
 	for key, value := range m.values {
-		if value.isLive && containsKey(scope, key) && len(value.scope) < len(scope) {
+		if value.isLive && containsKey(scope, key) && len(value.scope) < len(scope) && !m.isWithheld(key) {
 			m.moveToInnermostScope(key)
 		}
 	}
@@ -137,10 +154,16 @@ func (m *decryptionModel) changeValue(reader *modelReader) {
 		writer, writerScope = reader.shared, grantScope
 	}
 	switch {
+	case isUndelete && writer == m.owner && reader.member == 1:
+		m.t.Logf("the owner undeletes %s, and is interrupted before the copy", key)
+		undelete := &wire.Operation_Undelete{Undelete: &wire.VersionSelection{Key: key}}
+		m.executeOperation(m.Companies[0].Operator, &wire.Operation{Kind: undelete})
+		value.isLive, value.isUndeleted, value.isDeniedToUndeleter = true, true, false
 	case isUndelete:
 		m.t.Logf("%s undeletes %s", writer.GetID(), key)
 		m.requireWritten(writer.Undelete(m.ctx, key))
-		if value.isLive = true; len(writerScope) <= len(value.scope) {
+		value.isLive, value.isUndeleted, value.isDeniedToUndeleter = true, true, len(writerScope) > len(value.scope)
+		if !value.isDeniedToUndeleter {
 			m.moveToInnermostScope(key)
 		}
 	case value.isLive && m.random.IntN(3) > 0:
@@ -161,7 +184,8 @@ func (m *decryptionModel) changeGrant(reader *modelReader) {
 	scope, isInterrupted := selectRandom(m.random, modelScopes), m.selectInterruption(reader)
 	m.t.Logf("grant of %s to %s: is_removed=%t is_interrupted=%t",
 		scope, reader.principal, reader.hasGrant[scope], isInterrupted)
-	if reader.hasGrant[scope] = !reader.hasGrant[scope]; !reader.hasGrant[scope] {
+	if reader.hasGrant[scope] {
+		reader.hasGrant[scope] = false
 		m.requireWritten(m.owner.RevokeGrant(m.ctx, scope, reader.principal))
 		return
 	}
@@ -178,6 +202,7 @@ func (m *decryptionModel) changeGrant(reader *modelReader) {
 	}
 	m.hasScope[scope] = true
 	m.copyOuterValues(scope)
+	reader.hasGrant[scope] = true
 }
 
 func (m *decryptionModel) changeBlock(reader *modelReader) {
@@ -224,7 +249,8 @@ func (m *decryptionModel) checkReads(gaps []client.ScopedGrant) {
 				return gap.Grantee == reader.principal && gap.Scope == scope
 			})
 			isDenied := scope == "" || len(scope) > len(value.scope)
-			require.True(m.t, scope == "" || !isDenied || isReported, "no gap for %s and %s", reader.principal, key)
+			isExplained := isReported || m.isWithheld(key)
+			require.True(m.t, scope == "" || !isDenied || isExplained, "no gap for %s and %s", reader.principal, key)
 			if isReported && !isDenied {
 				continue
 			}
@@ -263,8 +289,7 @@ func TestReadersDecryptExactlyWhatModelPredicts(t *testing.T) {
 	for seed := range uint64(seedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := startCluster(t)
-			c.SetRules([]rules.Revision{rules.Base, rules.Current}[seed/4%2])
-			m := newDecryptionModel(c, seed)
+			m := newDecryptionModel(c, []rules.Revision{rules.Base, rules.Current}[seed/4%2], seed)
 			for step, reader := 1, m.readers[seed%4]; step <= stepCount; step++ {
 				if m.random.IntN(6) == 0 { // Most gaps take several steps that concern one reader.
 					reader = selectRandom(m.random, m.readers)

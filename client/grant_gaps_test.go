@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"crypto/ed25519"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -201,18 +203,55 @@ func TestGapThatCannotBeClosedPreventsNoRemoval(t *testing.T) {
 
 func TestAccessApplyWithholdsValueThatGranteeHasUndeleted(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
-	owner, grantee, key := c.openOperator(0), c.openWorkload(1), testScope+"a"
-	c.putNames(owner, key)
-	c.requireWritten(owner.Delete(c.ctx, key))
-	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
-	c.requireWritten(grantee.Undelete(c.ctx, key))
-	_, err := grantee.Get(c.ctx, key)
-	require.ErrorIs(t, err, client.ErrDenied)
+	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+		c := startCluster(t)
+		c.SetRules(revision)
+		owner, log := c.openLoggingSession(0, convertKey(c.Companies[0].Operator))
+		grantee, key := c.openWorkload(1), testScope+"a"
+		c.putNames(owner, key, key)
+		c.requireWritten(owner.Delete(c.ctx, key, 1, 2))
+		c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+		c.requireWritten(grantee.Undelete(c.ctx, key))
+		requireWithheld := func() {
+			_, err := grantee.Get(c.ctx, key)
+			require.ErrorIs(t, err, client.ErrDenied)
+		}
+		requireWithheld()
 
-	require.NoError(t, owner.ChangeAccess(c.ctx, c.buildOwnPlan(owner).BuildChange(0)))
-	_, err = grantee.Get(c.ctx, key)
-	knownbugtest.ExpectFailure(t, `^An error is expected but got nil`, func(t require.TestingT) {
-		require.Error(t, err)
-	})
+		require.NoError(t, owner.ChangeAccess(c.ctx, c.buildOwnPlan(owner).BuildChange(0)))
+		requireWithheld()
+		require.Contains(t, log.String(), "key="+key)
+		for _, scope := range []string{testScope, key} { // The first grant lowers the permission.
+			c.requireWritten(owner.Grant(c.ctx, scope, grantTo(grantee, client.PermissionRead)))
+			require.NoError(t, owner.ChangeAccess(c.ctx, c.buildOwnPlan(owner).BuildChange(0)))
+			requireWithheld()
+		}
+		c.requireWritten(owner.Undelete(c.ctx, key, 1))
+		requireWithheld()
+
+		c.requireWritten(owner.Undelete(c.ctx, key))
+		c.requireNames(grantee, key)
+	}
+}
+
+// openLoggingSession also returns the log of the session's client. Read it only while no call is running.
+func (c *testCluster) openLoggingSession(member int, credential client.Credential) (*client.Session, *strings.Builder) {
+	log := &strings.Builder{}
+	logger := slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	return c.openSessionWithOptions(member, credential, client.Options{Logger: logger}), log
+}
+
+func TestFirstGrantCopiesChangedKeysBesideOtherGrants(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.SetRules(rules.Base)
+	owner, reader, keys := c.openOperator(0), c.openWorkload(1), []string{testScope + "eu/a", testScope + "eu/ab"}
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(c.openWorkload(2), client.PermissionReadWrite)))
+	c.putNames(owner, keys...)
+	c.requireWritten(owner.Grant(c.ctx, keys[0], grantTo(c.openWorkload(2), client.PermissionReadWrite)))
+	for _, key := range keys {
+		c.requireWritten(owner.Commit(c.ctx, client.NewDelete(key), client.NewUndelete(key)))
+	}
+	c.requireWritten(owner.Grant(c.ctx, testScope+"eu/", grantTo(reader, client.PermissionRead)))
+	c.requireNames(reader, keys...)
 }

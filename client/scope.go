@@ -34,7 +34,8 @@ const (
 	maxRateWait = time.Minute
 )
 
-var errValuePredatesGrant = fmt.Errorf("%w: the value predates the grant, which its owner must repeat", ErrDataKey)
+var errValuePredatesGrant = fmt.Errorf("%w: the value predates the grant; its owner must repeat the undelete",
+	ErrDataKey)
 
 // ListScopes iterates over a scope and those inside it that have their own data keys and that the session may use. For a
 // company, these are its namespaces, and the prefixes and keys that have had a grant.
@@ -75,7 +76,8 @@ func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeo
 }
 
 // reencryptUndeleted follows a saved transaction. A value that was deleted when its scope was created is still under an
-// outer data key. A failure leaves it so until an undelete or grant is repeated, and FindIncompleteGrants reports it.
+// outer data key. A failure leaves it so until the undelete is repeated, and FindIncompleteGrants reports it. An
+// undelete of other versions copies nothing, because the current one may be withheld.
 func (s *Session) reencryptUndeleted(ctx context.Context, steps []*wire.Operation, results []*wire.OperationResult) {
 	keysByScope := map[string][]string{}
 	addKey := func(key string, scopeLength uint32) {
@@ -86,10 +88,12 @@ func (s *Session) reencryptUndeleted(ctx context.Context, steps []*wire.Operatio
 	}
 	var unchangedKeys []string
 	for index, result := range results[:min(len(results), len(steps))] {
-		if key := steps[index].GetUndelete().GetKey(); key != "" && result.IsUnchanged {
-			unchangedKeys = append(unchangedKeys, key) // Its result names no scope.
-		} else {
-			addKey(key, result.PendingScopeLength)
+		switch undelete := steps[index].GetUndelete(); {
+		case undelete == nil, len(undelete.Versions) > 0 && !slices.Contains(undelete.Versions, result.Version):
+		case result.IsUnchanged:
+			unchangedKeys = append(unchangedKeys, undelete.Key) // Its result names no scope.
+		default:
+			addKey(undelete.Key, result.PendingScopeLength)
 		}
 	}
 	scopeLengths, err := s.readScopeLengths(ctx, unchangedKeys)
@@ -101,9 +105,9 @@ func (s *Session) reencryptUndeleted(ctx context.Context, steps []*wire.Operatio
 	}
 	for scope, keys := range keysByScope {
 		slices.Sort(keys)
-		pending := &reencryption{session: s, scope: scope, retries: connpool.NewRetryGate()}
+		pending := &reencryption{session: s, scope: scope, retries: connpool.NewRetryGate(), followsUndelete: true}
 		if err := pending.saveKeys(ctx, slices.Compact(keys)); err != nil {
-			s.client.logger.Warn("the grantees of the scope cannot read an undeleted value until the owner repeats a grant",
+			s.client.logger.Warn("the grantees of the scope cannot read an undeleted value until the owner repeats the undelete",
 				"scope", scope, "error", err)
 		}
 	}
@@ -150,8 +154,12 @@ type reencryption struct {
 	isDryRun bool
 	// failsAtFirstCopy saves nothing, and returns errValuePredatesGrant if there is a value to save.
 	failsAtFirstCopy bool
+	// followsUndelete reports that the session has undeleted the values, so none is withheld.
+	followsUndelete bool
 	// maxBatchSize is 0 until the quota is read.
 	maxBatchSize int
+	// grantedScopes is nil until readGrantedScopes has run.
+	grantedScopes map[string]bool
 }
 
 func (r *reencryption) saveValues(ctx context.Context) error {
@@ -256,16 +264,18 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 	if err != nil {
 		return err
 	}
-	byteCount := 0
-	results = slices.DeleteFunc(results, func(result *encryptedResult) bool {
-		if errors.Is(result.Err, ErrNotFound) || int(result.value.GetVersion().GetScopeLength()) >= len(r.scope) {
-			return true
-		}
-		byteCount += len(result.value.Ciphertext)
-		return false
-	})
+	results, err = r.removeWithheldValues(ctx, slices.DeleteFunc(results, func(result *encryptedResult) bool {
+		return errors.Is(result.Err, ErrNotFound) || int(result.value.GetVersion().GetScopeLength()) >= len(r.scope)
+	}))
+	if err != nil {
+		return err
+	}
 	if r.isDryRun {
 		return r.session.checkRoomForCopies(ctx, results)
+	}
+	byteCount := 0
+	for _, result := range results {
+		byteCount += len(result.value.Ciphertext)
 	}
 	if len(results) > 1 && byteCount > reencryptionBatchBytes {
 		return ErrResultTooLarge

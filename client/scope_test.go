@@ -242,7 +242,7 @@ func TestValueThatIsUndeletedAfterFirstGrant(t *testing.T) {
 	require.NotErrorIs(t, err, client.ErrDenied)
 	require.Equal(t, []string{byGrantee}, snapshot.UnreadableKeys)
 	require.Equal(t, byOwner, string(snapshot.Secrets[byOwner].Value))
-	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+	c.requireWritten(owner.Undelete(c.ctx, byGrantee))
 	c.requireNames(grantee, byGrantee)
 }
 
@@ -260,7 +260,7 @@ func TestSecretWatcherOutlastsValueThatPredatesItsGrant(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrDataKey)
 	require.NotErrorIs(t, err, client.ErrDenied)
 
-	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionReadWrite)))
+	c.requireWritten(owner.Undelete(c.ctx, key))
 	secret, err := watcher.Next(c.ctx)
 	require.NoError(t, err)
 	require.Equal(t, key, string(secret.Value))

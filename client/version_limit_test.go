@@ -79,7 +79,8 @@ func TestKeyAtVersionLimitLeavesOtherUndeletedKeysReadable(t *testing.T) {
 	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
 		c := startCluster(t)
 		c.SetRules(revision)
-		owner, grantee := c.openOperator(0), c.openWorkload(0)
+		owner, log := c.openLoggingSession(0, convertKey(c.Companies[0].Operator))
+		grantee := c.openWorkload(0)
 		put := client.NewPut(testScope+"full", nil).WithoutPruning()
 		for range 2 {
 			c.requireWritten(owner.Commit(c.ctx, slices.Repeat([]client.Operation{put}, wire.MaxVersionCount/2)...))
@@ -98,7 +99,12 @@ func TestKeyAtVersionLimitLeavesOtherUndeletedKeysReadable(t *testing.T) {
 			require.NoError(t, err, revision)
 		}
 		_, err := owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionRead))
-		require.ErrorContains(t, err, testScope+"full")
+		if revision.Has(rules.UndeleteAccess) {
+			require.ErrorContains(t, err, testScope+"full")
+		} else { // Nothing records that the owner undeleted it, so the grant attempts no copy.
+			require.NoError(t, err)
+			require.Contains(t, log.String(), "key="+testScope+"full")
+		}
 	}
 }
 

@@ -169,7 +169,11 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 	for _, number := range numbers {
 		version := e.loadVersion(key.name, key.record, number)
 		e.markIfExpired(version)
+		wasDeleted := version.GetMetadata().GetIsDeleted()
 		if version != nil && change(key, version) {
+			if wasDeleted && kind == wire.ChangeKind_CHANGE_KIND_UNDELETE {
+				e.recordUndeleteAccess(version.Metadata, &access)
+			}
 			if kind != wire.ChangeKind_CHANGE_KIND_DESTROY {
 				e.setImportID(version, selection.ImportId)
 			}
@@ -187,6 +191,17 @@ func (e *executor) changeVersions(selection *wire.VersionSelection, kind wire.Ch
 		result.PendingScopeLength = scopeLength
 	}
 	return wire.Code_CODE_OK
+}
+
+// recordUndeleteAccess lets a client decide whether to copy the version for the grantees of an inner scope.
+func (e *executor) recordUndeleteAccess(version *wire.VersionMetadata, access *accessDecision) {
+	if version.ScopeLength >= access.chain.getScopeLength() || !e.rules.Has(rules.UndeleteAccess) {
+		return
+	}
+	version.UndeleteAccess = wire.UndeleteAccess_UNDELETE_ACCESS_DENIED
+	if version.ScopeLength >= access.minScopeLength {
+		version.UndeleteAccess = wire.UndeleteAccess_UNDELETE_ACCESS_ALLOWED
+	}
 }
 
 // removeRepeatedNumbers keeps the order, and does not modify numbers.

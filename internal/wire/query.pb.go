@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// UndeleteAccess is whether the signer of a version's last undelete could obtain its data key. It is recorded only if
+// the key had an inner scope at that time (S6).
+type UndeleteAccess int32
+
+const (
+	UndeleteAccess_UNDELETE_ACCESS_UNSPECIFIED UndeleteAccess = 0
+	UndeleteAccess_UNDELETE_ACCESS_ALLOWED     UndeleteAccess = 1
+	UndeleteAccess_UNDELETE_ACCESS_DENIED      UndeleteAccess = 2
+)
+
+// Enum value maps for UndeleteAccess.
+var (
+	UndeleteAccess_name = map[int32]string{
+		0: "UNDELETE_ACCESS_UNSPECIFIED",
+		1: "UNDELETE_ACCESS_ALLOWED",
+		2: "UNDELETE_ACCESS_DENIED",
+	}
+	UndeleteAccess_value = map[string]int32{
+		"UNDELETE_ACCESS_UNSPECIFIED": 0,
+		"UNDELETE_ACCESS_ALLOWED":     1,
+		"UNDELETE_ACCESS_DENIED":      2,
+	}
+)
+
+func (x UndeleteAccess) Enum() *UndeleteAccess {
+	p := new(UndeleteAccess)
+	*p = x
+	return p
+}
+
+func (x UndeleteAccess) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UndeleteAccess) Descriptor() protoreflect.EnumDescriptor {
+	return file_heptad_v1_query_proto_enumTypes[0].Descriptor()
+}
+
+func (UndeleteAccess) Type() protoreflect.EnumType {
+	return &file_heptad_v1_query_proto_enumTypes[0]
+}
+
+func (x UndeleteAccess) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UndeleteAccess.Descriptor instead.
+func (UndeleteAccess) EnumDescriptor() ([]byte, []int) {
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{0}
+}
+
 type ChangeKind int32
 
 const (
@@ -69,11 +120,11 @@ func (x ChangeKind) String() string {
 }
 
 func (ChangeKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_heptad_v1_query_proto_enumTypes[0].Descriptor()
+	return file_heptad_v1_query_proto_enumTypes[1].Descriptor()
 }
 
 func (ChangeKind) Type() protoreflect.EnumType {
-	return &file_heptad_v1_query_proto_enumTypes[0]
+	return &file_heptad_v1_query_proto_enumTypes[1]
 }
 
 func (x ChangeKind) Number() protoreflect.EnumNumber {
@@ -82,7 +133,7 @@ func (x ChangeKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeKind.Descriptor instead.
 func (ChangeKind) EnumDescriptor() ([]byte, []int) {
-	return file_heptad_v1_query_proto_rawDescGZIP(), []int{0}
+	return file_heptad_v1_query_proto_rawDescGZIP(), []int{1}
 }
 
 // Query is one read. All of it is evaluated at one sequence number. Any query returns
@@ -1087,9 +1138,10 @@ type VersionMetadata struct {
 	HasDefaultExpiry bool   `protobuf:"varint,9,opt,name=has_default_expiry,json=hasDefaultExpiry,proto3" json:"has_default_expiry,omitempty"` // The expiry time comes from delete_version_after_ns, and not from the put.
 	ImportId         uint64 `protobuf:"varint,10,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`                          // Of the put, or of the last delete or undelete that changed the version.
 	// The length of the prefix of the key's full name that is the scope of the data key, or 0 for the namespace.
-	ScopeLength   uint32 `protobuf:"varint,11,opt,name=scope_length,json=scopeLength,proto3" json:"scope_length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ScopeLength    uint32         `protobuf:"varint,11,opt,name=scope_length,json=scopeLength,proto3" json:"scope_length,omitempty"`
+	UndeleteAccess UndeleteAccess `protobuf:"varint,12,opt,name=undelete_access,json=undeleteAccess,proto3,enum=heptad.v1.UndeleteAccess" json:"undelete_access,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VersionMetadata) Reset() {
@@ -1197,6 +1249,13 @@ func (x *VersionMetadata) GetScopeLength() uint32 {
 		return x.ScopeLength
 	}
 	return 0
+}
+
+func (x *VersionMetadata) GetUndeleteAccess() UndeleteAccess {
+	if x != nil {
+		return x.UndeleteAccess
+	}
+	return UndeleteAccess_UNDELETE_ACCESS_UNSPECIFIED
 }
 
 // KeyValue is the answer for one key.
@@ -3717,7 +3776,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
 	"\rMultiGetQuery\x12'\n" +
-	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\x85\x03\n" +
+	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xc9\x03\n" +
 	"\x0fVersionMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -3731,7 +3790,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x12has_default_expiry\x18\t \x01(\bR\x10hasDefaultExpiry\x12\x1b\n" +
 	"\timport_id\x18\n" +
 	" \x01(\x04R\bimportId\x12!\n" +
-	"\fscope_length\x18\v \x01(\rR\vscopeLength\"\xe0\x02\n" +
+	"\fscope_length\x18\v \x01(\rR\vscopeLength\x12B\n" +
+	"\x0fundelete_access\x18\f \x01(\x0e2\x19.heptad.v1.UndeleteAccessR\x0eundeleteAccess\"\xe0\x02\n" +
 	"\bKeyValue\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x124\n" +
 	"\aversion\x18\x02 \x01(\v2\x1a.heptad.v1.VersionMetadataR\aversion\x12\x1e\n" +
@@ -3927,7 +3987,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
 	"\x10registered_at_ns\x18\x02 \x01(\x03R\x0eregisteredAtNs\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x03 \x01(\bR\tisRevoked*\xd2\x01\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked*j\n" +
+	"\x0eUndeleteAccess\x12\x1f\n" +
+	"\x1bUNDELETE_ACCESS_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17UNDELETE_ACCESS_ALLOWED\x10\x01\x12\x1a\n" +
+	"\x16UNDELETE_ACCESS_DENIED\x10\x02*\xd2\x01\n" +
 	"\n" +
 	"ChangeKind\x12\x1b\n" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
@@ -3951,143 +4015,145 @@ func file_heptad_v1_query_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_query_proto_rawDescData
 }
 
-var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_heptad_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_heptad_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_heptad_v1_query_proto_goTypes = []any{
-	(ChangeKind)(0),            // 0: heptad.v1.ChangeKind
-	(*Query)(nil),              // 1: heptad.v1.Query
-	(*LogPoint)(nil),           // 2: heptad.v1.LogPoint
-	(*QueryResult)(nil),        // 3: heptad.v1.QueryResult
-	(*ReadAnswer)(nil),         // 4: heptad.v1.ReadAnswer
-	(*GetQuery)(nil),           // 5: heptad.v1.GetQuery
-	(*MultiGetQuery)(nil),      // 6: heptad.v1.MultiGetQuery
-	(*VersionMetadata)(nil),    // 7: heptad.v1.VersionMetadata
-	(*KeyValue)(nil),           // 8: heptad.v1.KeyValue
-	(*MetadataQuery)(nil),      // 9: heptad.v1.MetadataQuery
-	(*KeyMetadata)(nil),        // 10: heptad.v1.KeyMetadata
-	(*ListQuery)(nil),          // 11: heptad.v1.ListQuery
-	(*NamespaceListQuery)(nil), // 12: heptad.v1.NamespaceListQuery
-	(*GrantListQuery)(nil),     // 13: heptad.v1.GrantListQuery
-	(*ScopeGrants)(nil),        // 14: heptad.v1.ScopeGrants
-	(*PermissionsQuery)(nil),   // 15: heptad.v1.PermissionsQuery
-	(*ListPage)(nil),           // 16: heptad.v1.ListPage
-	(*ChangesQuery)(nil),       // 17: heptad.v1.ChangesQuery
-	(*ChangeCursor)(nil),       // 18: heptad.v1.ChangeCursor
-	(*Change)(nil),             // 19: heptad.v1.Change
-	(*ChangePage)(nil),         // 20: heptad.v1.ChangePage
-	(*DataKeyStatusQuery)(nil), // 21: heptad.v1.DataKeyStatusQuery
-	(*DataKeyStatus)(nil),      // 22: heptad.v1.DataKeyStatus
-	(*CommitmentsQuery)(nil),   // 23: heptad.v1.CommitmentsQuery
-	(*DataKeyListQuery)(nil),   // 24: heptad.v1.DataKeyListQuery
-	(*WrapDigestsQuery)(nil),   // 25: heptad.v1.WrapDigestsQuery
-	(*NamespaceQuery)(nil),     // 26: heptad.v1.NamespaceQuery
-	(*Recipient)(nil),          // 27: heptad.v1.Recipient
-	(*DataKey)(nil),            // 28: heptad.v1.DataKey
-	(*Namespace)(nil),          // 29: heptad.v1.Namespace
-	(*Subject)(nil),            // 30: heptad.v1.Subject
-	(*WrapsQuery)(nil),         // 31: heptad.v1.WrapsQuery
-	(*WrappedDataKey)(nil),     // 32: heptad.v1.WrappedDataKey
-	(*AdmissionQuery)(nil),     // 33: heptad.v1.AdmissionQuery
-	(*EpochQuery)(nil),         // 34: heptad.v1.EpochQuery
-	(*EpochRecord)(nil),        // 35: heptad.v1.EpochRecord
-	(*MemberCertificates)(nil), // 36: heptad.v1.MemberCertificates
-	(*HeadQuery)(nil),          // 37: heptad.v1.HeadQuery
-	(*MembershipQuery)(nil),    // 38: heptad.v1.MembershipQuery
-	(*MembershipState)(nil),    // 39: heptad.v1.MembershipState
-	(*MemberState)(nil),        // 40: heptad.v1.MemberState
-	(*WrappingKeysQuery)(nil),  // 41: heptad.v1.WrappingKeysQuery
-	(*WorkloadListQuery)(nil),  // 42: heptad.v1.WorkloadListQuery
-	(*Workload)(nil),           // 43: heptad.v1.Workload
-	(*KeyMetadata_Expiry)(nil), // 44: heptad.v1.KeyMetadata.Expiry
-	(*QuotaQuery)(nil),         // 45: heptad.v1.QuotaQuery
-	(*AuditQuery)(nil),         // 46: heptad.v1.AuditQuery
-	(*HoldListQuery)(nil),      // 47: heptad.v1.HoldListQuery
-	(Code)(0),                  // 48: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 49: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 50: heptad.v1.AuditAnchor
-	(*HoldList)(nil),           // 51: heptad.v1.HoldList
-	(*MetadataEntry)(nil),      // 52: heptad.v1.MetadataEntry
-	(*Grant)(nil),              // 53: heptad.v1.Grant
-	(*WrappingKey)(nil),        // 54: heptad.v1.WrappingKey
-	(*RootSigned)(nil),         // 55: heptad.v1.RootSigned
-	(*KeyWrap)(nil),            // 56: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 57: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 58: heptad.v1.PendingApproval
+	(UndeleteAccess)(0),        // 0: heptad.v1.UndeleteAccess
+	(ChangeKind)(0),            // 1: heptad.v1.ChangeKind
+	(*Query)(nil),              // 2: heptad.v1.Query
+	(*LogPoint)(nil),           // 3: heptad.v1.LogPoint
+	(*QueryResult)(nil),        // 4: heptad.v1.QueryResult
+	(*ReadAnswer)(nil),         // 5: heptad.v1.ReadAnswer
+	(*GetQuery)(nil),           // 6: heptad.v1.GetQuery
+	(*MultiGetQuery)(nil),      // 7: heptad.v1.MultiGetQuery
+	(*VersionMetadata)(nil),    // 8: heptad.v1.VersionMetadata
+	(*KeyValue)(nil),           // 9: heptad.v1.KeyValue
+	(*MetadataQuery)(nil),      // 10: heptad.v1.MetadataQuery
+	(*KeyMetadata)(nil),        // 11: heptad.v1.KeyMetadata
+	(*ListQuery)(nil),          // 12: heptad.v1.ListQuery
+	(*NamespaceListQuery)(nil), // 13: heptad.v1.NamespaceListQuery
+	(*GrantListQuery)(nil),     // 14: heptad.v1.GrantListQuery
+	(*ScopeGrants)(nil),        // 15: heptad.v1.ScopeGrants
+	(*PermissionsQuery)(nil),   // 16: heptad.v1.PermissionsQuery
+	(*ListPage)(nil),           // 17: heptad.v1.ListPage
+	(*ChangesQuery)(nil),       // 18: heptad.v1.ChangesQuery
+	(*ChangeCursor)(nil),       // 19: heptad.v1.ChangeCursor
+	(*Change)(nil),             // 20: heptad.v1.Change
+	(*ChangePage)(nil),         // 21: heptad.v1.ChangePage
+	(*DataKeyStatusQuery)(nil), // 22: heptad.v1.DataKeyStatusQuery
+	(*DataKeyStatus)(nil),      // 23: heptad.v1.DataKeyStatus
+	(*CommitmentsQuery)(nil),   // 24: heptad.v1.CommitmentsQuery
+	(*DataKeyListQuery)(nil),   // 25: heptad.v1.DataKeyListQuery
+	(*WrapDigestsQuery)(nil),   // 26: heptad.v1.WrapDigestsQuery
+	(*NamespaceQuery)(nil),     // 27: heptad.v1.NamespaceQuery
+	(*Recipient)(nil),          // 28: heptad.v1.Recipient
+	(*DataKey)(nil),            // 29: heptad.v1.DataKey
+	(*Namespace)(nil),          // 30: heptad.v1.Namespace
+	(*Subject)(nil),            // 31: heptad.v1.Subject
+	(*WrapsQuery)(nil),         // 32: heptad.v1.WrapsQuery
+	(*WrappedDataKey)(nil),     // 33: heptad.v1.WrappedDataKey
+	(*AdmissionQuery)(nil),     // 34: heptad.v1.AdmissionQuery
+	(*EpochQuery)(nil),         // 35: heptad.v1.EpochQuery
+	(*EpochRecord)(nil),        // 36: heptad.v1.EpochRecord
+	(*MemberCertificates)(nil), // 37: heptad.v1.MemberCertificates
+	(*HeadQuery)(nil),          // 38: heptad.v1.HeadQuery
+	(*MembershipQuery)(nil),    // 39: heptad.v1.MembershipQuery
+	(*MembershipState)(nil),    // 40: heptad.v1.MembershipState
+	(*MemberState)(nil),        // 41: heptad.v1.MemberState
+	(*WrappingKeysQuery)(nil),  // 42: heptad.v1.WrappingKeysQuery
+	(*WorkloadListQuery)(nil),  // 43: heptad.v1.WorkloadListQuery
+	(*Workload)(nil),           // 44: heptad.v1.Workload
+	(*KeyMetadata_Expiry)(nil), // 45: heptad.v1.KeyMetadata.Expiry
+	(*QuotaQuery)(nil),         // 46: heptad.v1.QuotaQuery
+	(*AuditQuery)(nil),         // 47: heptad.v1.AuditQuery
+	(*HoldListQuery)(nil),      // 48: heptad.v1.HoldListQuery
+	(Code)(0),                  // 49: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 50: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 51: heptad.v1.AuditAnchor
+	(*HoldList)(nil),           // 52: heptad.v1.HoldList
+	(*MetadataEntry)(nil),      // 53: heptad.v1.MetadataEntry
+	(*Grant)(nil),              // 54: heptad.v1.Grant
+	(*WrappingKey)(nil),        // 55: heptad.v1.WrappingKey
+	(*RootSigned)(nil),         // 56: heptad.v1.RootSigned
+	(*KeyWrap)(nil),            // 57: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 58: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 59: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
-	5,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
-	6,  // 1: heptad.v1.Query.multi_get:type_name -> heptad.v1.MultiGetQuery
-	9,  // 2: heptad.v1.Query.metadata:type_name -> heptad.v1.MetadataQuery
-	11, // 3: heptad.v1.Query.list:type_name -> heptad.v1.ListQuery
-	17, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
-	21, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
-	26, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
-	12, // 7: heptad.v1.Query.namespace_list:type_name -> heptad.v1.NamespaceListQuery
-	23, // 8: heptad.v1.Query.commitments:type_name -> heptad.v1.CommitmentsQuery
-	24, // 9: heptad.v1.Query.data_key_list:type_name -> heptad.v1.DataKeyListQuery
-	25, // 10: heptad.v1.Query.wrap_digests:type_name -> heptad.v1.WrapDigestsQuery
-	31, // 11: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
-	33, // 12: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
-	34, // 13: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
-	38, // 14: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
-	41, // 15: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
-	37, // 16: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
-	13, // 17: heptad.v1.Query.grant_list:type_name -> heptad.v1.GrantListQuery
-	15, // 18: heptad.v1.Query.permissions:type_name -> heptad.v1.PermissionsQuery
-	45, // 19: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
-	46, // 20: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
-	42, // 21: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
-	47, // 22: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
-	2,  // 23: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	48, // 24: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	8,  // 25: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	8,  // 26: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	10, // 27: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	16, // 28: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	20, // 29: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	22, // 30: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	29, // 31: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	32, // 32: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	35, // 33: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	39, // 34: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	27, // 35: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	2,  // 36: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
-	49, // 37: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	50, // 38: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	32, // 39: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
-	43, // 40: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	51, // 41: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
-	14, // 42: heptad.v1.QueryResult.scope_grants:type_name -> heptad.v1.ScopeGrants
-	5,  // 43: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	48, // 44: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	7,  // 45: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	52, // 46: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	52, // 47: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	7,  // 48: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	44, // 49: heptad.v1.KeyMetadata.deleted_version_expiries:type_name -> heptad.v1.KeyMetadata.Expiry
-	53, // 50: heptad.v1.ScopeGrants.grants:type_name -> heptad.v1.Grant
-	30, // 51: heptad.v1.PermissionsQuery.subject:type_name -> heptad.v1.Subject
-	18, // 52: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	0,  // 53: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	18, // 54: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	54, // 55: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	22, // 56: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	53, // 57: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	27, // 58: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	55, // 59: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
-	30, // 60: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	28, // 61: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	56, // 62: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	30, // 63: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	36, // 64: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	57, // 65: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	40, // 66: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	58, // 67: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	6,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
+	7,  // 1: heptad.v1.Query.multi_get:type_name -> heptad.v1.MultiGetQuery
+	10, // 2: heptad.v1.Query.metadata:type_name -> heptad.v1.MetadataQuery
+	12, // 3: heptad.v1.Query.list:type_name -> heptad.v1.ListQuery
+	18, // 4: heptad.v1.Query.changes:type_name -> heptad.v1.ChangesQuery
+	22, // 5: heptad.v1.Query.data_key_status:type_name -> heptad.v1.DataKeyStatusQuery
+	27, // 6: heptad.v1.Query.namespace:type_name -> heptad.v1.NamespaceQuery
+	13, // 7: heptad.v1.Query.namespace_list:type_name -> heptad.v1.NamespaceListQuery
+	24, // 8: heptad.v1.Query.commitments:type_name -> heptad.v1.CommitmentsQuery
+	25, // 9: heptad.v1.Query.data_key_list:type_name -> heptad.v1.DataKeyListQuery
+	26, // 10: heptad.v1.Query.wrap_digests:type_name -> heptad.v1.WrapDigestsQuery
+	32, // 11: heptad.v1.Query.wraps:type_name -> heptad.v1.WrapsQuery
+	34, // 12: heptad.v1.Query.admission:type_name -> heptad.v1.AdmissionQuery
+	35, // 13: heptad.v1.Query.epoch:type_name -> heptad.v1.EpochQuery
+	39, // 14: heptad.v1.Query.membership:type_name -> heptad.v1.MembershipQuery
+	42, // 15: heptad.v1.Query.wrapping_keys:type_name -> heptad.v1.WrappingKeysQuery
+	38, // 16: heptad.v1.Query.head:type_name -> heptad.v1.HeadQuery
+	14, // 17: heptad.v1.Query.grant_list:type_name -> heptad.v1.GrantListQuery
+	16, // 18: heptad.v1.Query.permissions:type_name -> heptad.v1.PermissionsQuery
+	46, // 19: heptad.v1.Query.quota:type_name -> heptad.v1.QuotaQuery
+	47, // 20: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
+	43, // 21: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
+	48, // 22: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
+	3,  // 23: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	49, // 24: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	9,  // 25: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	9,  // 26: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	11, // 27: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	17, // 28: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	21, // 29: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	23, // 30: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	30, // 31: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	33, // 32: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	36, // 33: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	40, // 34: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	28, // 35: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	3,  // 36: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
+	50, // 37: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	51, // 38: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	33, // 39: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
+	44, // 40: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	52, // 41: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
+	15, // 42: heptad.v1.QueryResult.scope_grants:type_name -> heptad.v1.ScopeGrants
+	6,  // 43: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	0,  // 44: heptad.v1.VersionMetadata.undelete_access:type_name -> heptad.v1.UndeleteAccess
+	49, // 45: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	8,  // 46: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	53, // 47: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	53, // 48: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	8,  // 49: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	45, // 50: heptad.v1.KeyMetadata.deleted_version_expiries:type_name -> heptad.v1.KeyMetadata.Expiry
+	54, // 51: heptad.v1.ScopeGrants.grants:type_name -> heptad.v1.Grant
+	31, // 52: heptad.v1.PermissionsQuery.subject:type_name -> heptad.v1.Subject
+	19, // 53: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	1,  // 54: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	19, // 55: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	55, // 56: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	23, // 57: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	54, // 58: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	28, // 59: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	56, // 60: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
+	31, // 61: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	29, // 62: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	57, // 63: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	31, // 64: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	37, // 65: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	58, // 66: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	41, // 67: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	59, // 68: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -4133,7 +4199,7 @@ func file_heptad_v1_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_query_proto_rawDesc), len(file_heptad_v1_query_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,

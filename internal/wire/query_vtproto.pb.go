@@ -472,6 +472,7 @@ func (m *VersionMetadata) CloneVT() *VersionMetadata {
 	r.HasDefaultExpiry = m.HasDefaultExpiry
 	r.ImportId = m.ImportId
 	r.ScopeLength = m.ScopeLength
+	r.UndeleteAccess = m.UndeleteAccess
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2314,6 +2315,9 @@ func (this *VersionMetadata) EqualVT(that *VersionMetadata) bool {
 		return false
 	}
 	if this.ScopeLength != that.ScopeLength {
+		return false
+	}
+	if this.UndeleteAccess != that.UndeleteAccess {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4644,6 +4648,11 @@ func (m *VersionMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UndeleteAccess != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndeleteAccess))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.ScopeLength != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScopeLength))
@@ -7544,6 +7553,9 @@ func (m *VersionMetadata) SizeVT() (n int) {
 	}
 	if m.ScopeLength != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScopeLength))
+	}
+	if m.UndeleteAccess != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndeleteAccess))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11300,6 +11312,25 @@ func (m *VersionMetadata) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScopeLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndeleteAccess", wireType)
+			}
+			m.UndeleteAccess = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndeleteAccess |= UndeleteAccess(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19678,6 +19709,25 @@ func (m *VersionMetadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScopeLength |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndeleteAccess", wireType)
+			}
+			m.UndeleteAccess = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UndeleteAccess |= UndeleteAccess(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

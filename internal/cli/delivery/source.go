@@ -93,7 +93,8 @@ func (s Source) readConfirmedSnapshot(
 	watcher.Close()
 	if s.KeyName != "" && errors.Is(err, client.ErrDenied) {
 		snapshot.UnreadableKeys = []string{s.Prefix + s.KeyName}
-		err = fmt.Errorf("%w: the value may predate the grant, which its owner must repeat: %v", client.ErrDataKey, err)
+		err = fmt.Errorf("%w: the value may predate the grant; its owner must repeat the undelete: %v",
+			client.ErrDataKey, err)
 	}
 	return snapshot, entries, err
 }

@@ -144,6 +144,8 @@ const (
 	DeletedScopeKeys = Feature(Revision4)
 	// VerifiedAuthorities: no other revocation displaces that of a CA which the root has signed from an epoch's list.
 	VerifiedAuthorities = Feature(Revision4)
+	// UndeleteAccess: a version under an outer scope's data key records whether its undeleter could obtain that key.
+	UndeleteAccess = Feature(Revision4)
 	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
 	RetainedExpiry = Feature(Revision4)
 	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.
