@@ -38,17 +38,26 @@ func (s *Session) Get(ctx context.Context, key string) (Secret, error) {
 
 // GetVersion is Get for one of the key's retained versions. Version 0 selects the current one.
 func (s *Session) GetVersion(ctx context.Context, key string, version uint64) (Secret, error) {
-	return s.readSecret(ctx, key, version, 0)
+	return s.readSecret(ctx, wire.NewGetQuery(key, version), 0)
 }
 
-// readSecret takes minSequence as readThrough does.
-func (s *Session) readSecret(ctx context.Context, key string, version, minSequence uint64) (Secret, error) {
+// GetDeletedVersion is GetVersion, but also returns the value of a deleted or expired version other than 0 if the
+// session may undelete it. Under protocol version 1, it equals GetVersion.
+func (s *Session) GetDeletedVersion(ctx context.Context, key string, version uint64) (Secret, error) {
+	query := wire.NewGetQuery(key, version)
+	query.GetGet().IncludesDeleted = true
+	return s.readSecret(ctx, query, 0)
+}
+
+// readSecret sends query, which is a get, and takes minSequence as readThrough does.
+func (s *Session) readSecret(ctx context.Context, query *wire.Query, minSequence uint64) (Secret, error) {
+	key := query.GetGet().Key
 	parsed, err := operation.ParseKey(key)
 	if err != nil {
 		return Secret{}, newInvalidError(err)
 	}
 	s.prefetchDataKeys(ctx, key, parsed.Namespace)
-	answer, err := s.readThrough(ctx, key, wire.NewGetQuery(key, version), minSequence)
+	answer, err := s.readThrough(ctx, key, query, minSequence)
 	value := answer.Result.GetValue()
 	secret := convertSecret(value, answer.LastChange)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/wire"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
 
@@ -99,7 +100,8 @@ func (w *SecretWatcher) waitUntilDue(ctx context.Context, watch *connpool.Watch)
 func (w *SecretWatcher) readSecret(ctx context.Context, minSequence uint64) (secret Secret, err error) {
 	session, key := w.watcher.session, w.watcher.keyOrPrefix
 	err = retryWatchedRead(ctx, func() (err error) {
-		if secret, err = session.readSecret(ctx, key, 0, minSequence); !errors.Is(err, issuerapi.ErrDenied) {
+		secret, err = session.readSecret(ctx, wire.NewGetQuery(key, 0), minSequence)
+		if !errors.Is(err, issuerapi.ErrDenied) {
 			return err
 		}
 		switch permissions, permissionErr := session.GetPermissions(ctx, key); {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -314,9 +315,9 @@ func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
 	q.applyExpiry(version)
 	setVersionMetadata(value, record, version)
 	switch {
-	case !hasValue(version):
+	case !hasValue(version) && !q.canReadDeleted(query, version):
 		value.Code = wire.Code_CODE_NOT_FOUND
-	case version != record.Current && !q.canObtainDataKey(query.Key, version):
+	case (version != record.Current || !hasValue(version)) && !q.canObtainDataKey(query.Key, version):
 		value.Code = wire.Code_CODE_DENIED
 	case version.HasBlob:
 		key := q.scratch.buildNumberedKey(tableBlob, query.Key, version.Metadata.Version)
@@ -328,8 +329,21 @@ func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
 	}
 }
 
-// canObtainDataKey is false if an earlier version of key is under the data key of a scope outside the reader's grants
-// (S6). Its host may have that key from another session.
+// canReadDeleted reports whether query asks for version, which has no value, and the reader could undelete it.
+func (q *queryEvaluator) canReadDeleted(query *wire.GetQuery, version *wire.VersionRecord) bool {
+	if !query.IncludesDeleted || query.Version == 0 || version == nil || version.Metadata.IsDestroyed {
+		return false
+	}
+	if !q.rules.Has(rules.DeletedValueReads) {
+		return false
+	}
+	q.observeChange(q.loadMembership().GetChangeSequence()) // The switch changes the result, but not the key.
+	_, access := q.authorizeReader(operation.ParseKey, query.Key, permissionWrite)
+	return access.code == wire.Code_CODE_OK
+}
+
+// canObtainDataKey is false if an earlier or deleted version of key is under the data key of a scope outside the
+// reader's grants (S6). Its host may have that key from another session.
 func (q *queryEvaluator) canObtainDataKey(key string, version *wire.VersionRecord) bool {
 	_, access := q.authorizeReader(operation.ParseKey, key, permissionRead)
 	if version.Metadata.ScopeLength < access.chain.getScopeLength() {

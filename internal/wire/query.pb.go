@@ -1026,11 +1026,13 @@ func (x *ReadAnswer) GetNextExpiryNs() int64 {
 }
 
 type GetQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // 0 selects the current version.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Key     string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // 0 selects the current version.
+	// With a version other than 0: a reader that may also write gets the ciphertext of a deleted or expired version.
+	IncludesDeleted bool `protobuf:"varint,3,opt,name=includes_deleted,json=includesDeleted,proto3" json:"includes_deleted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetQuery) Reset() {
@@ -1075,6 +1077,13 @@ func (x *GetQuery) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *GetQuery) GetIncludesDeleted() bool {
+	if x != nil {
+		return x.IncludesDeleted
+	}
+	return false
 }
 
 // MultiGetQuery reads 1 to MaxMultiGetCount keys, or returns CODE_LIMIT_EXCEEDED if together they
@@ -3771,10 +3780,11 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0fevaluated_bytes\x18) \x01(\rR\x0eevaluatedBytes\x12*\n" +
 	"\x11is_reader_revoked\x18* \x01(\bR\x0fisReaderRevoked\x12%\n" +
 	"\x0enamespace_work\x18+ \x01(\x03R\rnamespaceWork\x12$\n" +
-	"\x0enext_expiry_ns\x18, \x01(\x03R\fnextExpiryNs\"6\n" +
+	"\x0enext_expiry_ns\x18, \x01(\x03R\fnextExpiryNs\"a\n" +
 	"\bGetQuery\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
+	"\x10includes_deleted\x18\x03 \x01(\bR\x0fincludesDeleted\"8\n" +
 	"\rMultiGetQuery\x12'\n" +
 	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xc9\x03\n" +
 	"\x0fVersionMetadata\x12\x18\n" +

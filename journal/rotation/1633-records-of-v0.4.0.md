@@ -9,4 +9,4 @@
 **Test.** `TestSelectRecord`. **Cost.** None known.
 
 **Open.** Such a record also lacks the published password, so a delete of the key causes a rotation
-(`testDeleteWithEarlierReleasesRecord`). A fix must undelete the key before the login tests.
+(`testDeleteWithEarlierReleasesRecord`). Entry 1801 fixes that.

@@ -69,6 +69,7 @@ func (o Observation) ListLoginTests(policy Policy) []Value {
 	if isKeyUnreliable && !o.RecordTime.IsZero() && !o.Record.isRequested() {
 		slices.Reverse(credentials)
 	}
+	credentials = append(credentials, o.DeletedCredential)
 	if policy.IsAdministrator {
 		credentials = append(credentials, o.ListAdministratorCredentials(policy)...)
 	}

@@ -74,6 +74,8 @@ type Observation struct {
 	PublishedPassword string
 	PublishedVersion  uint64
 	PublishedTime     time.Time
+	// DeletedCredential is that of the key's soft-deleted current version, if Record lacks PublishedPassword.
+	DeletedCredential Value
 	// HasExpiry reports that the store will delete PublishedValue.
 	HasExpiry bool
 	// IsDestroyed reports that the key's current version was destroyed or purged, or never existed.

@@ -146,6 +146,8 @@ const (
 	VerifiedAuthorities = Feature(Revision4)
 	// UndeleteAccess: a version under an outer scope's data key records whether its undeleter could obtain that key.
 	UndeleteAccess = Feature(Revision4)
+	// DeletedValueReads: a reader that may undelete a version can read it while it is deleted.
+	DeletedValueReads = Feature(Revision4)
 	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
 	RetainedExpiry = Feature(Revision4)
 	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.

@@ -179,7 +179,7 @@ func (a *Attempt) checkNewLogin(ctx context.Context) error {
 
 func (a *Attempt) publishPassword(ctx context.Context) error {
 	c, published := a.credential, a.snapshot.published
-	template, operations, err := c.readTemplate(ctx, a.snapshot)
+	template, err := c.readTemplate(ctx, a.snapshot)
 	if err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (a *Attempt) publishPassword(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	operations = append(operations, newPermanentPut(c.Key, value, published.CurrentVersion))
+	operations := []client.Operation{newPermanentPut(c.Key, value, published.CurrentVersion)}
 	if period := c.Period.String(); published.CustomMetadata[credrotation.PeriodMetadataName] != period {
 		update := client.MetadataUpdate{SetCustomMetadata: map[string]string{credrotation.PeriodMetadataName: period}}
 		operations = append(operations, client.NewUpdateMetadata(c.Key, update))
@@ -204,7 +204,7 @@ func (c *Credential) describeError(err error, s snapshot, secrets ...string) err
 	secrets = append(secrets, strings.TrimSpace(string(s.connection.Value)), s.Record.PendingPassword)
 	// No server quotes a login's password. One that a person chose may be a word of the message, which would reveal it.
 	if c.Engine == config.EngineCommand {
-		secrets = append(secrets, s.PublishedPassword, s.Record.PublishedPassword)
+		secrets = append(secrets, s.PublishedPassword, s.Record.PublishedPassword, s.DeletedCredential.Password)
 	}
 	return redactError(err, secrets...)
 }

@@ -21,6 +21,14 @@ func (c *Credential) newAttempt(ctx context.Context, s snapshot) (_ *Attempt, er
 		return nil, err
 	}
 	s.AdministratorUsername = databaseEngine.GetAdministrator() // A driver also takes it from the environment.
+	if s.WasRotated && s.Record.PublishedPassword == "" && !s.Record.IsRevoking {
+		deleted, err := c.readDeletedValue(ctx, s)
+		if err != nil {
+			return nil, err
+		}
+		object := parseObject(deleted)
+		s.DeletedCredential = credrotation.Value{Username: object.Username, Password: object.Password}
+	}
 	s.RunLoginTests(c.policy, func(credential credrotation.Value) (isRefused bool, err error) {
 		err = c.checkLogin(ctx, s, credential)
 		return errors.Is(err, engine.ErrPasswordRefused), err

@@ -45,6 +45,8 @@ type Credential struct {
 	refusedVersion uint64
 	// publication is the last complete result of findPublicationTime.
 	publication atomic.Pointer[publication]
+	// deletedSecret is the last version that readDeletedValue has read.
+	deletedSecret atomic.Pointer[client.Secret]
 }
 
 // database is what the credentials with one engine and connection_key share.

@@ -11,7 +11,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
 
@@ -92,31 +91,26 @@ func (c *Credential) encodeValue(template []byte, username, password string) ([]
 
 // readTemplate returns the key's latest readable value that names a user, so that its other members outlast a delete
 // or an overwrite. Without one, it returns the current value.
-//
-// It undeletes a soft-deleted current version, which may have the only copy of an edit. The publication must commit
-// the returned operations, which delete that version again.
-func (c *Credential) readTemplate(ctx context.Context, s snapshot) (_ []byte, operations []client.Operation, _ error) {
+func (c *Credential) readTemplate(ctx context.Context, s snapshot) ([]byte, error) {
 	if s.PublishedUsername != "" || !s.WasRotated {
-		return s.PublishedValue, nil, nil
+		return s.PublishedValue, nil
 	}
-	if s.published.IsDeleted && !s.IsDestroyed {
-		if _, err := c.rotator.session.Commit(ctx, client.NewUndelete(c.Key, s.PublishedVersion)); err != nil {
-			return nil, nil, err
-		}
-		operations = append(operations, client.NewDelete(c.Key, s.PublishedVersion))
+	if deleted, err := c.readDeletedValue(ctx, s); err != nil || isTemplate(deleted) {
+		return deleted, err
 	}
 	metadata, err := c.rotator.session.GetMetadata(ctx, c.Key)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, version := range slices.Backward(metadata.Versions) {
-		secret, err := c.readOptionalVersion(ctx, c.Key, version.Version)
-		if err != nil {
-			return nil, nil, err
-		}
-		if object := parseObject(secret.Value); object.Username != "" && !object.hasPasswordCopy() {
-			return secret.Value, operations, nil
+		if secret, err := c.readOptionalVersion(ctx, c.Key, version.Version); err != nil || isTemplate(secret.Value) {
+			return secret.Value, err
 		}
 	}
-	return s.PublishedValue, operations, nil
+	return s.PublishedValue, nil
+}
+
+func isTemplate(value []byte) bool {
+	object := parseObject(value)
+	return object.Username != "" && !object.hasPasswordCopy()
 }

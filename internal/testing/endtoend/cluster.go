@@ -34,6 +34,8 @@ type Options struct {
 	Binary string
 	// RotationInterval is by default so long that no key rotates during a test.
 	RotationInterval time.Duration
+	// HasBaseRules starts a new cluster under protocol version 1.
+	HasBaseRules bool
 	// HasShortLog makes replicas take a checkpoint every few blocks and delete the log behind it.
 	HasShortLog bool
 	// AuditLogBytes is the disk budget of each audit log; 0 selects the default.
@@ -70,6 +72,7 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		IssuerCount:      options.IssuerCount,
 		GatewayCount:     options.GatewayCount,
 		RotationInterval: options.RotationInterval,
+		HasBaseRules:     options.HasBaseRules,
 		EditParameters: func(parameters *wire.Parameters) {
 			if options.HasShortLog {
 				parameters.CheckpointIntervalBlocks = 16

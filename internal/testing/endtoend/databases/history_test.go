@@ -64,7 +64,27 @@ func (f *fixture) testDeleteKeepsEditedFields(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
+func TestCommandEngineUnderProtocolVersion1(t *testing.T) {
+	f := startFixtureWithOptions(t, endtoend.Options{HasBaseRules: true})
+	endtoend.PutValue(t, f.session, "org1/admin/provider", []byte("provider-secret"))
+	runSubtests(t, map[string]func(*testing.T){
+		"DeleteKeepsEditedFields": f.testDeleteKeepsEditedFields,
+		"EarlierReleasesRecord":   f.testDeleteWithEarlierReleasesRecord,
+		"StaysUnreadable":         f.testDeletedValueStaysUnreadableUnderProtocolVersion1,
+	})
+}
+
 func (f *fixture) testDeletedValueStaysUnreadable(t *testing.T) {
+	require.False(t, f.isUndeletedBeforePublication(t))
+}
+
+func (f *fixture) testDeletedValueStaysUnreadableUnderProtocolVersion1(t *testing.T) {
+	isUndeleted := f.isUndeletedBeforePublication(t)
+	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isUndeleted) })
+}
+
+// isUndeletedBeforePublication deletes a rotated key, and has a rotator publish it again.
+func (f *fixture) isUndeletedBeforePublication(t *testing.T) bool {
 	rotation := buildCommandRotation("stays-deleted", "", "")
 	f.rotateOnce(t, rotation)
 	f.commitOperations(t, client.NewDelete(rotation.Key))
@@ -81,10 +101,8 @@ func (f *fixture) testDeletedValueStaysUnreadable(t *testing.T) {
 		changes = append(changes, batch...)
 	}
 	publication := changes[slices.IndexFunc(changes, isPut)]
-	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) {
-		for _, change := range changes {
-			require.False(t, change.Kind == client.ChangeUndelete && change.Sequence < publication.Sequence)
-		}
+	return slices.ContainsFunc(changes, func(change client.Change) bool {
+		return change.Kind == client.ChangeUndelete && change.Sequence < publication.Sequence
 	})
 }
 
@@ -118,14 +136,18 @@ func (f *fixture) editRecord(t *testing.T, rotation config.Rotation, edit func(*
 }
 
 func (f *fixture) testDeleteWithEarlierReleasesRecord(t *testing.T) {
-	rotation := buildCommandRotation("earlier-record", providerScript, t.TempDir())
+	directory := t.TempDir()
+	rotation, outagePath := buildCommandRotation("earlier-record", providerScript, directory), directory+"/outage"
 	current := f.rotateOnce(t, rotation)
 	f.editRecord(t, rotation, func(record *credrotation.Record) { record.Version, record.PublishedPassword = 0, "" })
 	f.commitOperations(t, client.NewDelete(rotation.Key))
-	published := f.rotateOnce(t, rotation)
-	knownbugtest.ExpectFailure(t, `expected: \S+Username:"a".* actual : \S+Username:"b"`, func(t require.TestingT) {
-		require.Equal(t, current, published)
-	})
+	require.NoError(t, os.WriteFile(outagePath, nil, 0o600))
+	_, err := f.openCredential(t, rotation).StartAttempt(t.Context())
+	require.ErrorContains(t, err, "action test: outage for (redacted)")
+	_, err = f.session.Get(endtoend.NewContext(t), rotation.Key)
+	require.ErrorIs(t, err, client.ErrNotFound)
+	require.NoError(t, os.Remove(outagePath))
+	require.Equal(t, current, f.rotateOnce(t, rotation))
 }
 
 func (f *fixture) testDestroyedValueIsRotated(t *testing.T) {

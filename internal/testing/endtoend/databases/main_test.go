@@ -29,8 +29,10 @@ type fixture struct {
 	session *client.Session
 }
 
-func startFixture(t testing.TB) *fixture {
-	cluster := endtoend.StartCluster(t, endtoend.Options{})
+func startFixture(t testing.TB) *fixture { return startFixtureWithOptions(t, endtoend.Options{}) }
+
+func startFixtureWithOptions(t testing.TB, options endtoend.Options) *fixture {
+	cluster := endtoend.StartCluster(t, options)
 	f := &fixture{Cluster: cluster, session: cluster.OpenSession(0)}
 	_, err := f.session.CreateNamespace(endtoend.NewContext(t), "org1/admin")
 	require.NoError(t, err)
