@@ -8,8 +8,8 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
-	"github.com/rivenmoor/heptad/internal/wire"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // reencryptionTimeout is how long a SecretWatcher waits for the put that follows an undelete (reencryptUndeleted).

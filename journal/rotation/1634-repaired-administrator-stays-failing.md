@@ -1,6 +1,6 @@
 # An administrator stays `failing` after its password works again
 
-**Found by** a model tester. It is open: `testRepairedAdministratorIsCurrent`.
+**Found by** a model tester. Entry 1802 fixes it for PostgreSQL and Redis.
 
 **Cause.** After one refusal, `rotateIfRefused` no longer tests that version of the URL, and only that test clears the error.
 

@@ -136,13 +136,16 @@ func (c *Credential) rotateIfRefused(ctx context.Context) (isRepaired bool) {
 	if err != nil || s.GetDueTime(c.policy).IsZero() || s.CheckAttempt(c.policy) != nil {
 		return false
 	}
-	// Further refused logins could lock an administrator's account.
-	if c.IsAdministrator() && c.refusedVersion == s.PublishedVersion && s.Record.LastError != "" {
+	// Only MySQL and MariaDB count refused logins, and lock the account at a limit.
+	mayLockAccount := c.IsAdministrator() && c.Engine == config.EngineMySQL
+	if mayLockAccount && c.refusedVersion == s.PublishedVersion && s.Record.LastError != "" {
 		return false
 	}
 	err = c.describeError(c.checkLogin(ctx, s, s.GetPublishedCredential()), s)
-	if errors.Is(err, engine.ErrPasswordRefused) {
+	if mayLockAccount && errors.Is(err, engine.ErrPasswordRefused) {
 		c.refusedVersion = s.PublishedVersion
+		err = fmt.Errorf("%w; it is not tested again, because that can lock the account: "+
+			"once it works, run `heptad rotator rotate`", err)
 	}
 	mayBeRefused := errors.Is(err, engine.ErrLoginRefused) || (err != nil && c.Engine == config.EngineCommand)
 	switch {

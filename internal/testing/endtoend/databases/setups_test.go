@@ -33,8 +33,9 @@ func TestServerSetups(t *testing.T) {
 		"postgresql/MissingSynchronousStandby": f.testMissingSynchronousStandby,
 		"mariadb/Lockout":                      f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
 		"redis/NoACLFile": f.testRedisWithoutACLFile, "redis/ReadOnly": f.testReadOnlyRedis,
-		"redis/RepairedAdministrator": f.testRepairedAdministratorIsCurrent,
-		"redis/FullQuota":             f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
+		"mariadb/RepairedAdministrator": f.testRepairedMariaDBAdministratorIsCurrent,
+		"redis/RepairedAdministrator":   f.testRepairedAdministratorIsCurrent,
+		"redis/FullQuota":               f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
 	} {
 		if serverName, _, _ := strings.Cut(name, "/"); slices.Contains(names, serverName) {
 			tests[name] = test
@@ -44,15 +45,30 @@ func TestServerSetups(t *testing.T) {
 }
 
 func (f *fixture) testRepairedAdministratorIsCurrent(t *testing.T) {
-	redis := f.attachServer(t, startServer(t, "redis", false), "repaired")
-	rotation, published := redis.startRefusedAdministrator(t)
-	redis.server.createAdministrator(t, published)
-	require.NoError(t, redis.server.logIn(t.Context(), published))
-	time.Sleep(12 * time.Second) // The rotator tests one login every 10 s.
-	status := f.readStatus(t, rotation)
+	require.Equal(t, "current", f.repairAdministrator(t, "redis").State)
+}
+
+func (f *fixture) testRepairedMariaDBAdministratorIsCurrent(t *testing.T) {
+	status := f.repairAdministrator(t, "mariadb")
+	require.Contains(t, status.LastError, "it is not tested again")
 	knownbugtest.ExpectFailure(t, `expected: "current" actual : "failing"`, func(t require.TestingT) {
 		require.Equal(t, "current", status.State)
 	})
+}
+
+// repairAdministrator sets a refused password again, and returns the status after the time of another login test.
+func (f *fixture) repairAdministrator(t *testing.T, serverName string) rotator.Status {
+	database := f.attachServer(t, startServer(t, serverName, false), "repaired-"+serverName)
+	rotation, published := database.startRefusedAdministrator(t)
+	if serverName == "redis" {
+		database.server.createAdministrator(t, published)
+	} else {
+		database.server.runStatements(t,
+			fmt.Sprintf("ALTER USER '%s' IDENTIFIED BY '%s'", published.Username, published.Password))
+	}
+	require.NoError(t, database.server.logIn(t.Context(), published))
+	time.Sleep(12 * time.Second) // The rotator tests one login every 10 s.
+	return f.readStatus(t, rotation)
 }
 
 // attachServer saves the URL of s under keys with name, which no other server may have.
