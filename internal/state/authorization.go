@@ -1,6 +1,7 @@
 package state
 
 import (
+	"iter"
 	"math"
 	"strings"
 
@@ -90,14 +91,23 @@ func (m *grantMatch) addScope(scope *namespaceAccess, identity *pki.Identity) {
 		return
 	}
 	var domainPrefix string
-	for principal := identity.ID; len(principal) > len(spiffeScheme); {
+	for principal := range iterateCoveringPrincipals(identity.ID) {
 		if scope.principalLengths&getLengthBit(len(principal)) != 0 {
 			m.addPrincipal(scope.principals[principal])
 		}
-		domainPrefix, principal = principal, principal[:strings.LastIndexByte(principal[:len(principal)-1], '/')+1]
+		domainPrefix = principal
 	}
 	if len(identity.Groups) > 0 {
 		m.addGroups(scope, strings.TrimSuffix(domainPrefix, "/"), identity.Groups)
+	}
+}
+
+// iterateCoveringPrincipals yields id and then each prefix of it that ends with a slash, down to its trust domain's.
+func iterateCoveringPrincipals(id string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for len(id) > len(spiffeScheme) && yield(id) {
+			id = id[:strings.LastIndexByte(id[:len(id)-1], '/')+1]
+		}
 	}
 }
 

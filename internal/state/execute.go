@@ -174,6 +174,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e.fireTimers()
 	e.removeDiscardedVersions(time.Duration(record.TimeNs - parent.record.TimeNs))
 	e.countEarlierValues(time.Duration(record.TimeNs - parent.record.TimeNs))
+	e.indexEarlierGrants()
 	results := e.executeWrites(block)
 	e.saveDataKeyUses()
 	e.saveChanges()

@@ -11,6 +11,7 @@ import (
 // numbers are big-endian, so they sort.
 const (
 	tableAudit         = 'A' // company, and optionally an index: AuditAnchor
+	tableGrantee       = 'G' // term, NUL, scope: no value
 	tableHold          = 'H' // restore.BuildKey: Hold
 	tableSpentToken    = 'S' // company, token ID: the digest of the enrolled key
 	tableDeferredTimer = 'T' // running time, kind, subject: TimerRecord of a timer that is due by log time

@@ -74,7 +74,8 @@ func (e *executor) updateTimerLag(block operation.BlockHeader, leap int64, isRew
 // GetNextTimerTime returns a log time before which no timer fires, no value expires and no discarded version is removed.
 func (m *Machine) GetNextTimerTime() int64 {
 	head := m.latest.Load().record
-	if len(head.DiscardCursor) > 0 || len(head.ReversalCursor) > 0 || len(head.DataKeyCountCursor) > 0 {
+	if len(head.DiscardCursor) > 0 || len(head.ReversalCursor) > 0 || len(head.DataKeyCountCursor) > 0 ||
+		len(head.GranteeIndexCursor) > 0 {
 		return head.TimeNs
 	}
 	if len(head.TimerCursor) > 0 {

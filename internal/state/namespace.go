@@ -40,6 +40,7 @@ func (e *executor) saveNamespace(name string, record *wire.NamespaceRecord) {
 	}
 	e.addNamespaceUsage(name, previous, record)
 	e.moveGrantTimer(name, previous, record)
+	e.updateGranteeIndex(name, previous, record)
 	record.ChangeSequence = e.head.Sequence
 	record.IncompleteRecipients = slices.DeleteFunc(record.IncompleteRecipients, func(company string) bool { return !slices.Contains(record.RecipientCompanies, company) })
 	record.InvalidationSum, record.RevocationSum, _ = e.sumInvalidations(record.RecipientCompanies)

@@ -198,7 +198,8 @@ func computeMetadataBytes(record *wire.KeyRecord) (byteCount int) {
 // on the cache, which differs between replicas. The work of a timer covers its record in tableExpired.
 func computeRecordWork(key, value []byte) int64 {
 	switch key[0] {
-	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken, tableDeferredTimer:
+	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken, tableDeferredTimer,
+		tableGrantee:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork
 	default:
 		return 0

@@ -51,11 +51,12 @@ func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResul
 	if q.members.FindMember(name.Company) < 0 {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
 	}
-	isVisible, head := q.buildGrantVisibility(name), q.getHeadRecord()
+	isVisible, terms := q.buildGrantVisibility(name)
+	head := q.getHeadRecord()
 	q.observeChange(head.RewindSequence)
 	q.observeChange(q.loadCompany(name.Company).GetScopeDeletionSequence())
 	result, budget := &wire.QueryResult{Code: wire.Code_CODE_OK, List: &wire.ListPage{}}, scanBudget{}
-	q.scanScope(tableNamespace, query.Scope, query.After, func(key, value []byte) bool {
+	q.scanGrantedScopes(terms, query.Scope, query.After, func(key, value []byte) bool {
 		var record wire.NamespaceRecord
 		q.decodeRecord(key, bytes.Clone(value), &record)
 		q.observeChange(record.ChangeSequence)
@@ -84,7 +85,7 @@ func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResul
 // appliesToGrantee reports whether a grant to principal applies to every identity that grantee stands for. Of a group's ID
 // prefixes, only the whole trust domain covers its members.
 func appliesToGrantee(principal, grantee string) bool {
-	trustDomain, _, _ := strings.Cut(strings.TrimPrefix(grantee, spiffeScheme), "/")
+	trustDomain := getTrustDomain(grantee)
 	if !operation.CoversPrincipal(principal, grantee) {
 		return false
 	}
@@ -105,15 +106,18 @@ func (q *queryEvaluator) selectRecipients(scope string, companies []string) []st
 	return slices.DeleteFunc(companies, func(company string) bool { return !slices.Contains(recipients, company) })
 }
 
-// buildGrantVisibility returns the function that reports whether the reader may see a grant inside name.
-func (q *queryEvaluator) buildGrantVisibility(name operation.Key) func(principal string) bool {
+// buildGrantVisibility returns the function that reports whether the reader may see a grant inside name, and the terms
+// of those grants in the grantee index, or nil if it may see all.
+func (q *queryEvaluator) buildGrantVisibility(name operation.Key) (isVisible func(string) bool, terms []string) {
 	trustDomain, canAudit := q.members.Members[q.reader.Member].TrustDomain, q.canAudit()
 	_, access := q.authorizeReader(operation.ParseGrantScope, name.Namespace, permissionAdmin)
-	seesAll := access.code == wire.Code_CODE_OK || (canAudit && name.Company == q.getCompanyName(q.reader.Member))
-	domainPrefix, groupPrefix := spiffeScheme+trustDomain+"/", pki.BuildGroupID(trustDomain, "")
-	return func(principal string) bool {
-		group, isGroup := strings.CutPrefix(principal, groupPrefix)
-		isOwn := operation.CoversPrincipal(principal, q.reader.ID) || (isGroup && slices.Contains(q.reader.Groups, group))
-		return seesAll || isOwn || (canAudit && strings.HasPrefix(principal, domainPrefix))
+	switch {
+	case access.code == wire.Code_CODE_OK || (canAudit && name.Company == q.getCompanyName(q.reader.Member)):
+		return func(string) bool { return true }, nil
+	case canAudit:
+		return func(principal string) bool { return getTrustDomain(principal) == trustDomain }, []string{trustDomain}
+	default:
+		terms = q.listOwnPrincipals(q.reader)
+		return func(principal string) bool { return slices.Contains(terms, principal) }, terms
 	}
 }

@@ -132,11 +132,14 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 	if query.Company == q.getCompanyName(q.reader.Member) && q.canAudit() {
 		subject = q.buildOwnOperator()
 	}
+	var terms []string
 	if query.IncludesScopes {
 		parse = operation.ParseScope
+	} else if !q.isOwnerOperator(subject, operation.Key{Company: query.Company}) {
+		terms = q.listOwnPrincipals(q.reader)
 	}
 	page, budget := &wire.ListPage{}, scanBudget{}
-	q.scanScope(tableNamespace, prefix, query.After, func(key, value []byte) bool {
+	q.scanGrantedScopes(terms, prefix, query.After, func(key, value []byte) bool {
 		name := string(key[1:])
 		if _, access := q.authorizeSubject(subject, parse, name, permissionAny); access.code == wire.Code_CODE_OK {
 			page.Names = append(page.Names, name)
@@ -148,5 +151,6 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 		}
 		return page.NextAfter == ""
 	})
+	q.loadedValueBytes += budget.byteCount
 	return &wire.QueryResult{Code: wire.Code_CODE_OK, List: page}
 }

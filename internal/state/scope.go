@@ -145,13 +145,18 @@ func (e *executor) listEmptyScopes(scope string) (scopes []*namespaceAccess, cod
 
 // scanScope visits in order the records of table whose names are scope or inside it, and follow the name after.
 func (r *recordReader) scanScope(table byte, scope, after string, visit func(key, value []byte) bool) {
+	r.scanScopeUnder(string([]byte{table}), scope, after, visit)
+}
+
+// scanScopeUnder is scanScope for the keys in which a name follows keyPrefix.
+func (r *recordReader) scanScopeUnder(keyPrefix, scope, after string, visit func(key, value []byte) bool) {
 	prefix := operation.ConvertToKeyOrPrefix(scope)
-	if key := buildKey(table, scope); !strings.HasSuffix(scope, "/") && after < scope {
+	if key := []byte(keyPrefix + scope); !strings.HasSuffix(scope, "/") && after < scope {
 		if value := r.getBytes(key); value != nil && !visit(key, value) {
 			return
 		}
 	}
-	start, end := buildKey(table, max(prefix, after+"\x00")), buildPrefixEnd(buildKey(table, prefix))
+	start, end := []byte(keyPrefix+max(prefix, after+"\x00")), buildPrefixEnd([]byte(keyPrefix+prefix))
 	if strings.HasSuffix(prefix, "/") && string(start) < string(end) {
 		r.scanRange(start, end, visit)
 	}
@@ -163,6 +168,7 @@ func (e *executor) deleteScopeRecord(scope *namespaceAccess) {
 	e.loadRequiredRecord(key, stored)
 	e.addUsage(scope.owner, -computeRecordBytes(scope.name)-computePrincipalBytes(stored), -1)
 	e.moveGrantTimer(scope.name, stored, nil)
+	e.updateGranteeIndex(scope.name, stored, &wire.NamespaceRecord{}) // It may still store expired grants.
 	e.writes.deleteKey(key)
 	e.invalidateAccessRecord(key)
 	e.invalidateMemoizedScope(scope.name)

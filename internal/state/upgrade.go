@@ -36,6 +36,7 @@ func (e *executor) upgradeRecords() {
 	}
 	if previous < rules.Revision4 && e.rules >= rules.Revision4 {
 		e.saveRestoreGuard()
+		e.head.GranteeIndexCursor = []byte{tableNamespace}
 	}
 }
 

@@ -298,12 +298,13 @@ type UsageRecord struct {
 	ByteCount      int64                  `protobuf:"varint,3,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	KeyCount       int64                  `protobuf:"varint,4,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	// The log time at which each token bucket for work is full again.
-	WorkloadRefillTimeNs int64       `protobuf:"varint,5,opt,name=workload_refill_time_ns,json=workloadRefillTimeNs,proto3" json:"workload_refill_time_ns,omitempty"`
-	OperatorRefillTimeNs int64       `protobuf:"varint,6,opt,name=operator_refill_time_ns,json=operatorRefillTimeNs,proto3" json:"operator_refill_time_ns,omitempty"`
-	SignerByteCount      int64       `protobuf:"varint,7,opt,name=signer_byte_count,json=signerByteCount,proto3" json:"signer_byte_count,omitempty"` // Of the company's SignerRecords. Not part of byte_count.
-	TokenByteCount       int64       `protobuf:"varint,20,opt,name=token_byte_count,json=tokenByteCount,proto3" json:"token_byte_count,omitempty"`   // Of the records of spent enrollment tokens, which have a quota of their own.
-	WorkloadCredit       *WorkCredit `protobuf:"bytes,21,opt,name=workload_credit,json=workloadCredit,proto3" json:"workload_credit,omitempty"`
-	OperatorCredit       *WorkCredit `protobuf:"bytes,22,opt,name=operator_credit,json=operatorCredit,proto3" json:"operator_credit,omitempty"`
+	WorkloadRefillTimeNs   int64       `protobuf:"varint,5,opt,name=workload_refill_time_ns,json=workloadRefillTimeNs,proto3" json:"workload_refill_time_ns,omitempty"`
+	OperatorRefillTimeNs   int64       `protobuf:"varint,6,opt,name=operator_refill_time_ns,json=operatorRefillTimeNs,proto3" json:"operator_refill_time_ns,omitempty"`
+	SignerByteCount        int64       `protobuf:"varint,7,opt,name=signer_byte_count,json=signerByteCount,proto3" json:"signer_byte_count,omitempty"` // Of the company's SignerRecords. Not part of byte_count.
+	TokenByteCount         int64       `protobuf:"varint,20,opt,name=token_byte_count,json=tokenByteCount,proto3" json:"token_byte_count,omitempty"`   // Of the records of spent enrollment tokens, which have a quota of their own.
+	WorkloadCredit         *WorkCredit `protobuf:"bytes,21,opt,name=workload_credit,json=workloadCredit,proto3" json:"workload_credit,omitempty"`
+	OperatorCredit         *WorkCredit `protobuf:"bytes,22,opt,name=operator_credit,json=operatorCredit,proto3" json:"operator_credit,omitempty"`
+	GranteeRemovalSequence uint64      `protobuf:"varint,70,opt,name=grantee_removal_sequence,json=granteeRemovalSequence,proto3" json:"grantee_removal_sequence,omitempty"` // The last removal of a grantee index entry of one of the company's scopes.
 	// Each of these has a quota of its own, and counts from rules revision 3 on.
 	RevocationByteCount     int64           `protobuf:"varint,30,opt,name=revocation_byte_count,json=revocationByteCount,proto3" json:"revocation_byte_count,omitempty"`
 	ReservedRevocationCount int64           `protobuf:"varint,31,opt,name=reserved_revocation_count,json=reservedRevocationCount,proto3" json:"reserved_revocation_count,omitempty"` // Of certificates under the root, beyond the quota of revocations.
@@ -413,6 +414,13 @@ func (x *UsageRecord) GetOperatorCredit() *WorkCredit {
 		return x.OperatorCredit
 	}
 	return nil
+}
+
+func (x *UsageRecord) GetGranteeRemovalSequence() uint64 {
+	if x != nil {
+		return x.GranteeRemovalSequence
+	}
+	return 0
 }
 
 func (x *UsageRecord) GetRevocationByteCount() int64 {
@@ -589,7 +597,7 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\x122\n" +
 	"\x15revocation_byte_count\x18\n" +
 	" \x01(\x03R\x13revocationByteCount\x120\n" +
-	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xbe\x06\n" +
+	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xf8\x06\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -601,7 +609,8 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x11signer_byte_count\x18\a \x01(\x03R\x0fsignerByteCount\x12(\n" +
 	"\x10token_byte_count\x18\x14 \x01(\x03R\x0etokenByteCount\x12>\n" +
 	"\x0fworkload_credit\x18\x15 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eworkloadCredit\x12>\n" +
-	"\x0foperator_credit\x18\x16 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eoperatorCredit\x122\n" +
+	"\x0foperator_credit\x18\x16 \x01(\v2\x15.heptad.v1.WorkCreditR\x0eoperatorCredit\x128\n" +
+	"\x18grantee_removal_sequence\x18F \x01(\x04R\x16granteeRemovalSequence\x122\n" +
 	"\x15revocation_byte_count\x18\x1e \x01(\x03R\x13revocationByteCount\x12:\n" +
 	"\x19reserved_revocation_count\x18\x1f \x01(\x03R\x17reservedRevocationCount\x12(\n" +
 	"\x10purge_byte_count\x18  \x01(\x03R\x0epurgeByteCount\x120\n" +

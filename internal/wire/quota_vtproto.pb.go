@@ -114,6 +114,7 @@ func (m *UsageRecord) CloneVT() *UsageRecord {
 	r.TokenByteCount = m.TokenByteCount
 	r.WorkloadCredit = m.WorkloadCredit.CloneVT()
 	r.OperatorCredit = m.OperatorCredit.CloneVT()
+	r.GranteeRemovalSequence = m.GranteeRemovalSequence
 	r.RevocationByteCount = m.RevocationByteCount
 	r.ReservedRevocationCount = m.ReservedRevocationCount
 	r.PurgeByteCount = m.PurgeByteCount
@@ -328,6 +329,9 @@ func (this *UsageRecord) EqualVT(that *UsageRecord) bool {
 		return false
 	}
 	if !this.OperatorTransient.EqualVT(that.OperatorTransient) {
+		return false
+	}
+	if this.GranteeRemovalSequence != that.GranteeRemovalSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -652,6 +656,13 @@ func (m *UsageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GranteeRemovalSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GranteeRemovalSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.OperatorTransient != nil {
 		size, err := m.OperatorTransient.MarshalToSizedBufferVT(dAtA[:i])
@@ -1011,6 +1022,9 @@ func (m *UsageRecord) SizeVT() (n int) {
 	if m.OperatorTransient != nil {
 		l = m.OperatorTransient.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GranteeRemovalSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GranteeRemovalSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2006,6 +2020,25 @@ func (m *UsageRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GranteeRemovalSequence", wireType)
+			}
+			m.GranteeRemovalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GranteeRemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3168,6 +3201,25 @@ func (m *UsageRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GranteeRemovalSequence", wireType)
+			}
+			m.GranteeRemovalSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GranteeRemovalSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

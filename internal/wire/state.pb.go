@@ -48,13 +48,15 @@ type HeadRecord struct {
 	SkippedNs           int64  `protobuf:"varint,35,opt,name=skipped_ns,json=skippedNs,proto3" json:"skipped_ns,omitempty"`                                // The sum of the leaps of time_ns. Running time is time_ns without them (O8).
 	DeferredTimerCursor []byte `protobuf:"bytes,36,opt,name=deferred_timer_cursor,json=deferredTimerCursor,proto3" json:"deferred_timer_cursor,omitempty"` // As timer_cursor, for the timers that wait for running time.
 	// Until reversal_cursor is empty, the expiries from there through reversal_end_ns remain to be reversed.
-	ReversalCursor     []byte `protobuf:"bytes,37,opt,name=reversal_cursor,json=reversalCursor,proto3" json:"reversal_cursor,omitempty"`
-	ReversalEndNs      int64  `protobuf:"varint,38,opt,name=reversal_end_ns,json=reversalEndNs,proto3" json:"reversal_end_ns,omitempty"`
-	RevocationNumber   uint64 `protobuf:"varint,60,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`          // The last RevocationRecord.number that was assigned.
-	HasDataKeyCounts   bool   `protobuf:"varint,61,opt,name=has_data_key_counts,json=hasDataKeyCounts,proto3" json:"has_data_key_counts,omitempty"`      // Each change of a value updates its DataKeyUseRecord.
-	DataKeyCountCursor []byte `protobuf:"bytes,62,opt,name=data_key_count_cursor,json=dataKeyCountCursor,proto3" json:"data_key_count_cursor,omitempty"` // Until it is empty, the next record of the scan that counts earlier values.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ReversalCursor       []byte `protobuf:"bytes,37,opt,name=reversal_cursor,json=reversalCursor,proto3" json:"reversal_cursor,omitempty"`
+	ReversalEndNs        int64  `protobuf:"varint,38,opt,name=reversal_end_ns,json=reversalEndNs,proto3" json:"reversal_end_ns,omitempty"`
+	RevocationNumber     uint64 `protobuf:"varint,60,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`               // The last RevocationRecord.number that was assigned.
+	HasDataKeyCounts     bool   `protobuf:"varint,61,opt,name=has_data_key_counts,json=hasDataKeyCounts,proto3" json:"has_data_key_counts,omitempty"`           // Each change of a value updates its DataKeyUseRecord.
+	DataKeyCountCursor   []byte `protobuf:"bytes,62,opt,name=data_key_count_cursor,json=dataKeyCountCursor,proto3" json:"data_key_count_cursor,omitempty"`      // Until it is empty, the next record of the scan that counts earlier values.
+	GranteeIndexCursor   []byte `protobuf:"bytes,70,opt,name=grantee_index_cursor,json=granteeIndexCursor,proto3" json:"grantee_index_cursor,omitempty"`        // Until it is empty, the next record of the scan that indexes earlier grants.
+	GranteeIndexSequence uint64 `protobuf:"varint,71,opt,name=grantee_index_sequence,json=granteeIndexSequence,proto3" json:"grantee_index_sequence,omitempty"` // The block that completed the grantee index, or 0.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *HeadRecord) Reset() {
@@ -267,6 +269,20 @@ func (x *HeadRecord) GetDataKeyCountCursor() []byte {
 		return x.DataKeyCountCursor
 	}
 	return nil
+}
+
+func (x *HeadRecord) GetGranteeIndexCursor() []byte {
+	if x != nil {
+		return x.GranteeIndexCursor
+	}
+	return nil
+}
+
+func (x *HeadRecord) GetGranteeIndexSequence() uint64 {
+	if x != nil {
+		return x.GranteeIndexSequence
+	}
+	return 0
 }
 
 // KeyRecord holds all that a read of the current version needs.
@@ -1844,7 +1860,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/trust.proto\"\xab\b\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/trust.proto\"\x93\t\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1878,7 +1894,9 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0freversal_end_ns\x18& \x01(\x03R\rreversalEndNs\x12+\n" +
 	"\x11revocation_number\x18< \x01(\x04R\x10revocationNumber\x12-\n" +
 	"\x13has_data_key_counts\x18= \x01(\bR\x10hasDataKeyCounts\x121\n" +
-	"\x15data_key_count_cursor\x18> \x01(\fR\x12dataKeyCountCursor\"\x93\a\n" +
+	"\x15data_key_count_cursor\x18> \x01(\fR\x12dataKeyCountCursor\x120\n" +
+	"\x14grantee_index_cursor\x18F \x01(\fR\x12granteeIndexCursor\x124\n" +
+	"\x16grantee_index_sequence\x18G \x01(\x04R\x14granteeIndexSequence\"\x93\a\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +

@@ -45,6 +45,7 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 	r.ReversalEndNs = m.ReversalEndNs
 	r.RevocationNumber = m.RevocationNumber
 	r.HasDataKeyCounts = m.HasDataKeyCounts
+	r.GranteeIndexSequence = m.GranteeIndexSequence
 	if rhs := m.ClusterId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -79,6 +80,11 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.DataKeyCountCursor = tmpBytes
+	}
+	if rhs := m.GranteeIndexCursor; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.GranteeIndexCursor = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -687,6 +693,12 @@ func (this *HeadRecord) EqualVT(that *HeadRecord) bool {
 		return false
 	}
 	if string(this.DataKeyCountCursor) != string(that.DataKeyCountCursor) {
+		return false
+	}
+	if string(this.GranteeIndexCursor) != string(that.GranteeIndexCursor) {
+		return false
+	}
+	if this.GranteeIndexSequence != that.GranteeIndexSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1508,6 +1520,22 @@ func (m *HeadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GranteeIndexSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GranteeIndexSequence))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if len(m.GranteeIndexCursor) > 0 {
+		i -= len(m.GranteeIndexCursor)
+		copy(dAtA[i:], m.GranteeIndexCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GranteeIndexCursor)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if len(m.DataKeyCountCursor) > 0 {
 		i -= len(m.DataKeyCountCursor)
@@ -3229,6 +3257,13 @@ func (m *HeadRecord) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.GranteeIndexCursor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GranteeIndexSequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GranteeIndexSequence))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4446,6 +4481,59 @@ func (m *HeadRecord) UnmarshalVT(dAtA []byte) error {
 				m.DataKeyCountCursor = []byte{}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GranteeIndexCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GranteeIndexCursor = append(m.GranteeIndexCursor[:0], dAtA[iNdEx:postIndex]...)
+			if m.GranteeIndexCursor == nil {
+				m.GranteeIndexCursor = []byte{}
+			}
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GranteeIndexSequence", wireType)
+			}
+			m.GranteeIndexSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GranteeIndexSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8690,6 +8778,56 @@ func (m *HeadRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DataKeyCountCursor = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GranteeIndexCursor", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GranteeIndexCursor = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GranteeIndexSequence", wireType)
+			}
+			m.GranteeIndexSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GranteeIndexSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

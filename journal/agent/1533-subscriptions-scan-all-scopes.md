@@ -1,4 +1,4 @@
-# Idle subscriptions scan every scope (`soak-4`, open)
+# Idle subscriptions scan every scope (`soak-4`)
 
 Found by a model tester.
 
@@ -16,3 +16,5 @@ Found by a model tester.
 survive a restore. A query then reads the entries of the reader's ID, its prefixes and its groups.
 
 **Test.** `TestListOfOwnGrantsScansNoOtherScopes` is expected to fail.
+
+1825 has the fix.

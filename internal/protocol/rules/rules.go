@@ -132,6 +132,8 @@ const (
 	TombstoneQuota = Feature(Revision4)
 	// TransientQuota: the outcomes and changes that a company's writes leave are bounded by its storage quota.
 	TransientQuota = Feature(Revision4)
+	// GranteeIndex: a reader's lists of grants and namespaces visit only the scopes with a grant that it may see.
+	GranteeIndex = Feature(Revision4)
 	// RequiredRecipients: an unconfirmed company's scopes accept no put or install, and every data key has a wrap.
 	RequiredRecipients = Feature(Revision4)
 	// UnprunedCopies: a put that keeps versions fails at the limit of versions.
