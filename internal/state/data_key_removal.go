@@ -22,7 +22,7 @@ func (e *executor) updateDataKeyUse(namespace string, version uint64, valueCount
 	key, record := buildNumberedKey(tableDataKeyUse, namespace, version), &wire.DataKeyUseRecord{}
 	e.loadRecord(key, record)
 	if record.RemovalTimeNs != 0 {
-		e.writes.deleteKey(buildTimerKey(record.RemovalTimeNs, timerDataKey, key))
+		e.cancelTimer(buildTimerKey(record.RemovalTimeNs, timerDataKey, key))
 		record.RemovalTimeNs, record.RemovalSkippedNs = 0, 0
 	}
 	record.ValueCount += valueCount

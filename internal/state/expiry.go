@@ -33,7 +33,7 @@ func (e *executor) setExpiry(key *mutableKey, version *wire.VersionRecord, expir
 
 func (e *executor) cancelExpiry(key *mutableKey, version *wire.VersionRecord) {
 	if version.Metadata.DeletionTimeNs != 0 {
-		e.writes.deleteKey(buildExpiryKey(key, version))
+		e.cancelTimer(buildExpiryKey(key, version))
 	}
 	e.clearExpiredMark(key, version)
 }
@@ -58,7 +58,7 @@ func (e *executor) clearExpiredMark(key *mutableKey, version *wire.VersionRecord
 // makeExpiryPermanent follows the delete of an expired version, which must outlast a correction of log time. It changes the
 // key only in place of a timer that has not fired yet.
 func (e *executor) makeExpiryPermanent(key *mutableKey, version *wire.VersionRecord) {
-	hasPendingTimer := e.getBytes(buildExpiryKey(key, version)) != nil
+	hasPendingTimer := e.hasTimer(buildExpiryKey(key, version))
 	if e.cancelExpiry(key, version); hasPendingTimer {
 		e.saveVersion(key, version)
 		e.saveKey(key)
@@ -68,12 +68,12 @@ func (e *executor) makeExpiryPermanent(key *mutableKey, version *wire.VersionRec
 
 // hasUnloggedExpiry reports that reads show a version of key as expired, although its timer has not changed the key yet.
 func (e *executor) hasUnloggedExpiry(key *mutableKey) bool {
-	if cursor := e.head.TimerCursor; len(cursor) == 0 || getTimerTime(cursor) > e.head.TimeNs || key.record.Current == nil {
+	if getFirstTimerTime(e.head, e.members.FindMember(key.parsed.Company)) > e.head.TimeNs || key.record.Current == nil {
 		return false
 	}
 	for number := key.record.OldestVersion; number <= getCurrentVersion(key.record); number = getNextVersion(key.record, number) {
 		if version := e.loadVersion(key.name, key.record, number); version != nil && version.Metadata.DeletionTimeNs != 0 &&
-			version.Metadata.DeletionTimeNs <= e.head.TimeNs && e.getBytes(buildExpiryKey(key, version)) != nil {
+			version.Metadata.DeletionTimeNs <= e.head.TimeNs && e.hasTimer(buildExpiryKey(key, version)) {
 			return true
 		}
 	}
@@ -114,8 +114,8 @@ func (e *executor) reverseExpiries() {
 		if !e.visitTimers(&head.ReversalCursor, head.ReversalEndNs, budget, e.reverseExpiry) {
 			return
 		}
-		if table == tableTimer {
-			head.ReversalCursor = moveTimerKey(buildTimerKey(0, 0, nil), tableExpired, head.TimeNs+1)
+		if table != tableExpired {
+			head.ReversalCursor = moveTimerKey(buildTimerKey(0, 0, nil), e.getNextReversalTable(table), head.TimeNs+1)
 		} else {
 			head.ReversalCursor, head.ReversalEndNs = nil, 0
 		}

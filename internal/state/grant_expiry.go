@@ -63,7 +63,7 @@ func (e *executor) saveGrantExpiries(scope *namespaceAccess) {
 func (e *executor) moveGrantTimer(scope string, previous, next *wire.NamespaceRecord) {
 	previousNs, nextNs := findNextGrantExpiry(previous), findNextGrantExpiry(next)
 	if previousNs != nextNs && previousNs != 0 {
-		e.writes.deleteKey(buildTimerKey(previousNs, timerGrant, []byte(scope)))
+		e.cancelTimer(buildTimerKey(previousNs, timerGrant, []byte(scope)))
 	}
 	if previousNs != nextNs && nextNs != 0 {
 		e.scheduleTimer(buildTimerKey(nextNs, timerGrant, []byte(scope)), nil)

@@ -39,6 +39,9 @@ const (
 	tableDiscard       = 'x' // key, last version: DiscardRecord
 	tableCompany       = 'y' // company: CompanyRecord
 	tableExpired       = 'z' // as tableTimer: an expiry timer that has fired, while its version stays expired
+
+	// firstCompanyTimerTable plus a member's index is as tableTimer, for that company's keys and scopes.
+	firstCompanyTimerTable = 0x80
 )
 
 const (

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -78,10 +77,11 @@ func (m *Machine) GetNextTimerTime() int64 {
 		len(head.GranteeIndexCursor) > 0 {
 		return head.TimeNs
 	}
-	if len(head.TimerCursor) > 0 {
-		return getTimerTime(head.TimerCursor)
+	timeNs := getCursorTime(head.TimerCursor)
+	for _, cursor := range head.CompanyTimerCursors {
+		timeNs = min(timeNs, getCursorTime(cursor))
 	}
-	return math.MaxInt64
+	return timeNs
 }
 
 // getTimerClock returns the time up to which timers fire.

@@ -197,7 +197,11 @@ func computeMetadataBytes(record *wire.KeyRecord) (byteCount int) {
 // computeRecordWork exempts the records that loadCached reads, because whether it reads them depends
 // on the cache, which differs between replicas. The work of a timer covers its record in tableExpired.
 func computeRecordWork(key, value []byte) int64 {
-	switch key[0] {
+	table := key[0]
+	if table >= firstCompanyTimerTable {
+		table = tableTimer
+	}
+	switch table {
 	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken, tableDeferredTimer,
 		tableGrantee:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork

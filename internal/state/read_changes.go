@@ -24,8 +24,8 @@ func (q *queryEvaluator) readChanges(query *wire.ChangesQuery) *wire.QueryResult
 	if query.IsStart {
 		q.observeChange(head.Sequence)
 		page := &wire.ChangePage{Next: &wire.ChangeCursor{Sequence: head.Sequence + 1}, StartTimeNs: head.TimeNs}
-		if len(head.TimerCursor) > 0 && getTimerTime(head.TimerCursor) <= head.TimeNs {
-			page.DueTimerTimeNs = max(1, getTimerTime(head.TimerCursor))
+		if timeNs := getFirstTimerTime(head, q.members.FindMember(name.Company)); timeNs <= head.TimeNs {
+			page.DueTimerTimeNs = max(1, timeNs)
 		}
 		q.result.Code, q.result.Changes = wire.Code_CODE_OK, page
 		return &q.result

@@ -23,7 +23,7 @@ const (
 	// maxTimerWorkPerBlock counts timers and the records that they list. It exceeds the records of
 	// a full block, so that a backlog shrinks under any load.
 	maxTimerWorkPerBlock = 4 * wire.MaxBlockRequestCount
-	// maxBackgroundWork bounds the work of one block's timers, and separately of its discarded versions.
+	// maxBackgroundWork bounds each kind of a block's background work, such as its timers or its discarded versions.
 	maxBackgroundWork = 12_000
 
 	// Until the next checkpoint a list passes over each removed key, outside its scanBudget. So removals
@@ -61,10 +61,11 @@ func (e *executor) scheduleTimer(key []byte, keysToDelete [][]byte) {
 	if waitsForRunningTime(key) {
 		timer.SkippedNs = e.head.SkippedNs
 	}
-	e.saveTimer(key, timer, &e.head.TimerCursor)
+	e.saveTimer(key, timer)
 }
 
-func (e *executor) saveTimer(key []byte, timer *wire.TimerRecord, cursor *[]byte) {
+func (e *executor) saveTimer(key []byte, timer *wire.TimerRecord) {
+	key, cursor := e.selectTimerQueue(key)
 	if key[timerKindOffset] == timerTombstone && e.rules.Has(rules.TombstoneQuota) {
 		if replaced := (&wire.TimerRecord{}); e.loadRecord(key, replaced) { // Another purge had the same time.
 			e.addTombstoneUsage(string(key[timerKindOffset+1:]), replaced, -1)
@@ -88,11 +89,12 @@ func (e *executor) scheduleBlockTimer(timeNs int64, kind byte, keysToDelete [][]
 	}
 }
 
-// fireTimers handles the due timers, within one budget.
+// fireTimers handles the due timers, within one budget for the shared tables and one for the companies' tables.
 func (e *executor) fireTimers() {
 	budget := e.startBackgroundWork()
 	e.visitTimers(&e.head.TimerCursor, e.getTimerClock(), budget, e.handleTimer)
 	e.visitTimers(&e.head.DeferredTimerCursor, e.getRunningTime(), budget, e.handleTimer)
+	e.fireCompanyTimers()
 }
 
 // timerBudget is what remains of one block's work for timers.
@@ -102,7 +104,13 @@ type timerBudget struct {
 }
 
 func (e *executor) startBackgroundWork() *timerBudget {
-	return &timerBudget{recordCount: maxTimerWorkPerBlock, workEnd: e.writes.workCount + e.namespaces.workCount + maxBackgroundWork}
+	return &timerBudget{recordCount: maxTimerWorkPerBlock, workEnd: e.countWork() + maxBackgroundWork}
+}
+
+func (e *executor) countWork() int64 { return e.writes.workCount + e.namespaces.workCount }
+
+func (e *executor) isExhausted(budget *timerBudget) bool {
+	return budget.recordCount <= 0 || e.countWork() >= budget.workEnd && e.rules.Has(rules.BoundedWork)
 }
 
 // visitTimers visits the timers of the cursor's table through endNs in order, and reports whether the budget sufficed. The cursor
@@ -115,7 +123,7 @@ func (e *executor) visitTimers(cursor *[]byte, endNs int64, budget *timerBudget,
 	*cursor, isFinished = nil, true
 	e.scanRange(start, []byte{start[0] + 1}, func(key, value []byte) bool {
 		isDue := getTimerTime(key) <= endNs
-		if !isDue || budget.recordCount <= 0 || e.writes.workCount+e.namespaces.workCount >= budget.workEnd && e.rules.Has(rules.BoundedWork) {
+		if !isDue || e.isExhausted(budget) {
 			lowerCursor(cursor, bytes.Clone(key))
 			isFinished = !isDue
 			return false
@@ -146,9 +154,9 @@ func (e *executor) handleTimer(key []byte, timer *wire.TimerRecord) {
 	case !e.rules.Has(rules.RunningTime) || !waitsForRunningTime(key):
 		e.fireTimer(key, timer)
 	case runningNs > e.getRunningTime():
-		e.saveTimer(moveTimerKey(key, tableDeferredTimer, runningNs), timer, &e.head.DeferredTimerCursor)
+		e.saveTimer(moveTimerKey(key, tableDeferredTimer, runningNs), timer)
 	case getTimerTime(key) > e.head.TimeNs:
-		e.saveTimer(key, timer, &e.head.TimerCursor)
+		e.saveTimer(key, timer)
 	default:
 		e.fireTimer(key, timer)
 	}
@@ -222,12 +230,12 @@ func (e *executor) postponePurge(key *mutableKey, expiresAtNs int64) {
 	timeNs = max(record.PurgeTimeNs, timeNs)
 	e.cancelPurge(key)
 	record.PurgeTimeNs, record.PurgeSkippedNs = timeNs, timeNs-runningNs
-	e.saveTimer(buildTimerKey(timeNs, timerPurge, []byte(key.name)), &wire.TimerRecord{SkippedNs: record.PurgeSkippedNs}, &e.head.TimerCursor)
+	e.saveTimer(buildTimerKey(timeNs, timerPurge, []byte(key.name)), &wire.TimerRecord{SkippedNs: record.PurgeSkippedNs})
 }
 
 func (e *executor) cancelPurge(key *mutableKey) {
 	if key.record.PurgeTimeNs != 0 {
-		e.writes.deleteKey(buildTimerKey(key.record.PurgeTimeNs, timerPurge, []byte(key.name)))
+		e.cancelTimer(buildTimerKey(key.record.PurgeTimeNs, timerPurge, []byte(key.name)))
 	}
 	key.record.PurgeTimeNs, key.record.PurgeSkippedNs = 0, 0
 }

@@ -17,7 +17,7 @@ const (
 func (e *executor) scheduleTombstoneRemoval(name string) {
 	timer := &wire.TimerRecord{SkippedNs: e.head.SkippedNs, IsCharged: e.rules.Has(rules.TombstoneQuota)}
 	timerKey := buildTimerKey(e.head.TimeNs+int64(tombstoneRetention), timerTombstone, []byte(name))
-	e.saveTimer(timerKey, timer, &e.head.TimerCursor)
+	e.saveTimer(timerKey, timer)
 	e.addTombstoneUsage(name, timer, 1)
 }
 

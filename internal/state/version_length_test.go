@@ -28,13 +28,8 @@ func TestPruningByListedLengthsFreesUsageBlobsAndTimers(t *testing.T) {
 		f.applyOperations(buildPurge(testKey))
 		require.Equal(t, initial.ByteCount, f.readQuota().ByteCount, "maxVersions=%d", maxVersions)
 		require.Zero(t, f.countRecords(tableVersion)+f.countRecords(tableBlob))
-		_, err := readLatest(f.machine, func(state *stateView) (struct{}, error) {
-			state.scanRange([]byte{tableTimer}, []byte{tableTimer + 1}, func(key, _ []byte) bool {
-				require.NotEqualValues(t, timerExpiry, key[timerKindOffset])
-				return true
-			})
-			return struct{}{}, nil
-		})
-		require.NoError(t, err)
+		for _, key := range append(f.listStoredKeys(tableTimer), f.listStoredKeys(firstCompanyTimerTable)...) {
+			require.NotEqualValues(t, timerExpiry, key[timerKindOffset])
+		}
 	}
 }

@@ -48,13 +48,14 @@ type HeadRecord struct {
 	SkippedNs           int64  `protobuf:"varint,35,opt,name=skipped_ns,json=skippedNs,proto3" json:"skipped_ns,omitempty"`                                // The sum of the leaps of time_ns. Running time is time_ns without them (O8).
 	DeferredTimerCursor []byte `protobuf:"bytes,36,opt,name=deferred_timer_cursor,json=deferredTimerCursor,proto3" json:"deferred_timer_cursor,omitempty"` // As timer_cursor, for the timers that wait for running time.
 	// Until reversal_cursor is empty, the expiries from there through reversal_end_ns remain to be reversed.
-	ReversalCursor       []byte `protobuf:"bytes,37,opt,name=reversal_cursor,json=reversalCursor,proto3" json:"reversal_cursor,omitempty"`
-	ReversalEndNs        int64  `protobuf:"varint,38,opt,name=reversal_end_ns,json=reversalEndNs,proto3" json:"reversal_end_ns,omitempty"`
-	RevocationNumber     uint64 `protobuf:"varint,60,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`               // The last RevocationRecord.number that was assigned.
-	HasDataKeyCounts     bool   `protobuf:"varint,61,opt,name=has_data_key_counts,json=hasDataKeyCounts,proto3" json:"has_data_key_counts,omitempty"`           // Each change of a value updates its DataKeyUseRecord.
-	DataKeyCountCursor   []byte `protobuf:"bytes,62,opt,name=data_key_count_cursor,json=dataKeyCountCursor,proto3" json:"data_key_count_cursor,omitempty"`      // Until it is empty, the next record of the scan that counts earlier values.
-	GranteeIndexCursor   []byte `protobuf:"bytes,70,opt,name=grantee_index_cursor,json=granteeIndexCursor,proto3" json:"grantee_index_cursor,omitempty"`        // Until it is empty, the next record of the scan that indexes earlier grants.
-	GranteeIndexSequence uint64 `protobuf:"varint,71,opt,name=grantee_index_sequence,json=granteeIndexSequence,proto3" json:"grantee_index_sequence,omitempty"` // The block that completed the grantee index, or 0.
+	ReversalCursor       []byte   `protobuf:"bytes,37,opt,name=reversal_cursor,json=reversalCursor,proto3" json:"reversal_cursor,omitempty"`
+	ReversalEndNs        int64    `protobuf:"varint,38,opt,name=reversal_end_ns,json=reversalEndNs,proto3" json:"reversal_end_ns,omitempty"`
+	RevocationNumber     uint64   `protobuf:"varint,60,opt,name=revocation_number,json=revocationNumber,proto3" json:"revocation_number,omitempty"`               // The last RevocationRecord.number that was assigned.
+	HasDataKeyCounts     bool     `protobuf:"varint,61,opt,name=has_data_key_counts,json=hasDataKeyCounts,proto3" json:"has_data_key_counts,omitempty"`           // Each change of a value updates its DataKeyUseRecord.
+	DataKeyCountCursor   []byte   `protobuf:"bytes,62,opt,name=data_key_count_cursor,json=dataKeyCountCursor,proto3" json:"data_key_count_cursor,omitempty"`      // Until it is empty, the next record of the scan that counts earlier values.
+	GranteeIndexCursor   []byte   `protobuf:"bytes,70,opt,name=grantee_index_cursor,json=granteeIndexCursor,proto3" json:"grantee_index_cursor,omitempty"`        // Until it is empty, the next record of the scan that indexes earlier grants.
+	GranteeIndexSequence uint64   `protobuf:"varint,71,opt,name=grantee_index_sequence,json=granteeIndexSequence,proto3" json:"grantee_index_sequence,omitempty"` // The block that completed the grantee index, or 0.
+	CompanyTimerCursors  [][]byte `protobuf:"bytes,72,rep,name=company_timer_cursors,json=companyTimerCursors,proto3" json:"company_timer_cursors,omitempty"`     // As timer_cursor, for each member's own table of timers.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -283,6 +284,13 @@ func (x *HeadRecord) GetGranteeIndexSequence() uint64 {
 		return x.GranteeIndexSequence
 	}
 	return 0
+}
+
+func (x *HeadRecord) GetCompanyTimerCursors() [][]byte {
+	if x != nil {
+		return x.CompanyTimerCursors
+	}
+	return nil
 }
 
 // KeyRecord holds all that a read of the current version needs.
@@ -1860,7 +1868,7 @@ var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/trust.proto\"\x93\t\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/trust.proto\"\xc7\t\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1896,7 +1904,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x13has_data_key_counts\x18= \x01(\bR\x10hasDataKeyCounts\x121\n" +
 	"\x15data_key_count_cursor\x18> \x01(\fR\x12dataKeyCountCursor\x120\n" +
 	"\x14grantee_index_cursor\x18F \x01(\fR\x12granteeIndexCursor\x124\n" +
-	"\x16grantee_index_sequence\x18G \x01(\x04R\x14granteeIndexSequence\"\x93\a\n" +
+	"\x16grantee_index_sequence\x18G \x01(\x04R\x14granteeIndexSequence\x122\n" +
+	"\x15company_timer_cursors\x18H \x03(\fR\x13companyTimerCursors\"\x93\a\n" +
 	"\tKeyRecord\x122\n" +
 	"\acurrent\x18\x01 \x01(\v2\x18.heptad.v1.VersionRecordR\acurrent\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12!\n" +

@@ -86,6 +86,15 @@ func (m *HeadRecord) CloneVT() *HeadRecord {
 		copy(tmpBytes, rhs)
 		r.GranteeIndexCursor = tmpBytes
 	}
+	if rhs := m.CompanyTimerCursors; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.CompanyTimerCursors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -700,6 +709,15 @@ func (this *HeadRecord) EqualVT(that *HeadRecord) bool {
 	}
 	if this.GranteeIndexSequence != that.GranteeIndexSequence {
 		return false
+	}
+	if len(this.CompanyTimerCursors) != len(that.CompanyTimerCursors) {
+		return false
+	}
+	for i, vx := range this.CompanyTimerCursors {
+		vy := that.CompanyTimerCursors[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1520,6 +1538,17 @@ func (m *HeadRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CompanyTimerCursors) > 0 {
+		for iNdEx := len(m.CompanyTimerCursors) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CompanyTimerCursors[iNdEx])
+			copy(dAtA[i:], m.CompanyTimerCursors[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CompanyTimerCursors[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.GranteeIndexSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GranteeIndexSequence))
@@ -3264,6 +3293,12 @@ func (m *HeadRecord) SizeVT() (n int) {
 	if m.GranteeIndexSequence != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GranteeIndexSequence))
 	}
+	if len(m.CompanyTimerCursors) > 0 {
+		for _, b := range m.CompanyTimerCursors {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4534,6 +4569,38 @@ func (m *HeadRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompanyTimerCursors", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompanyTimerCursors = append(m.CompanyTimerCursors, make([]byte, postIndex-iNdEx))
+			copy(m.CompanyTimerCursors[len(m.CompanyTimerCursors)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8828,6 +8895,37 @@ func (m *HeadRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompanyTimerCursors", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CompanyTimerCursors = append(m.CompanyTimerCursors, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

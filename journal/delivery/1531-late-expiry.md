@@ -13,3 +13,5 @@ Found by a model tester.
 **Test.** `TestExpiryIsDeliveredBesideBacklogOfAnotherCompany`, whose last check is expected to fail.
 
 **Cost.** `WatchSecret` can report one expiry twice. During a backlog, the read of a prefix lists its keys.
+
+1826 has the fix under revision 4.

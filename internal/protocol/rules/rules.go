@@ -134,6 +134,8 @@ const (
 	TransientQuota = Feature(Revision4)
 	// GranteeIndex: a reader's lists of grants and namespaces visit only the scopes with a grant that it may see.
 	GranteeIndex = Feature(Revision4)
+	// CompanyTimers: the timers of each company's keys and scopes get an equal share of a block's work.
+	CompanyTimers = Feature(Revision4)
 	// RequiredRecipients: an unconfirmed company's scopes accept no put or install, and every data key has a wrap.
 	RequiredRecipients = Feature(Revision4)
 	// UnprunedCopies: a put that keeps versions fails at the limit of versions.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // createExpiryBacklog saves versions of org2 whose expiries need over a minute to enter the change log.
@@ -67,7 +66,5 @@ func TestExpiryIsDeliveredBesideBacklogOfAnotherCompany(t *testing.T) {
 		require.NoError(t, err)
 		kinds = append(kinds, change.Kind)
 	}
-	knownbugtest.ExpectFailure(t, `{"put"} does not contain "expire"`, func(t require.TestingT) {
-		require.Contains(t, kinds, client.ChangeExpire)
-	})
+	require.Contains(t, kinds, client.ChangeExpire)
 }
