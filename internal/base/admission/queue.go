@@ -131,6 +131,17 @@ func (q *Queue[Source]) CountWaiters() int {
 	return q.arrivals.Len()
 }
 
+// tryAcquire takes a free slot, if there is one.
+func (q *Queue[Source]) tryAcquire() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isFree := q.freeSlotCount > 0
+	if isFree {
+		q.freeSlotCount--
+	}
+	return isFree
+}
+
 // takeSlot takes a free slot, or else the next one that is released.
 func (q *Queue[Source]) takeSlot() {
 	q.mutex.Lock()

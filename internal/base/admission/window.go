@@ -4,10 +4,17 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// minSourceCount sources can always hold a slot of a Window.
-const minSourceCount = 16
+const (
+	// minSourceCount sources can always hold a slot of a Window, and as many again that are not slow.
+	minSourceCount = 16
+	// A source is slow for slowSourceRetention after it has held a slot for longer than WindowConfig.TargetDuration.
+	slowSourceRetention = 10 * time.Minute
+	maxSlowSourceCount  = 1 << 16
+)
 
 // WindowConfig describes a Window.
 type WindowConfig struct {
@@ -29,19 +36,25 @@ type Window[Source comparable] struct {
 	mutex        sync.Mutex
 	size         int
 	holderCounts map[Source]int
+	// slowTimes has the last time at which each source was slow.
+	slowTimes *simplelru.LRU[Source, time.Time]
 }
 
 // NewWindow returns an empty Window.
 func NewWindow[Source comparable](config WindowConfig) *Window[Source] {
 	queue := NewQueue[Source](config.InitialSize)
 	queue.keepsOrder = true
-	return &Window[Source]{config: config, queue: queue, size: config.InitialSize, holderCounts: map[Source]int{}}
+	slowTimes, _ := simplelru.NewLRU[Source, time.Time](maxSlowSourceCount, nil) // The size is positive.
+	return &Window[Source]{
+		config: config, queue: queue, size: config.InitialSize, holderCounts: map[Source]int{}, slowTimes: slowTimes,
+	}
 }
 
 // Acquire waits for a slot, or returns the error of ctx. Only the first call of release counts. Abandoned work says
 // nothing about spare capacity, so its isCompleted is false.
 func (w *Window[Source]) Acquire(ctx context.Context, source Source) (release func(isCompleted bool), err error) {
-	if !w.admitNewSource(source) {
+	isAdmitted, isExtra := w.admitNewSource(source)
+	if !isAdmitted {
 		if err := w.queue.Acquire(ctx, source); err != nil {
 			return nil, err
 		}
@@ -51,7 +64,9 @@ func (w *Window[Source]) Acquire(ctx context.Context, source Source) (release fu
 	}
 	startTime := time.Now()
 	var once sync.Once
-	releaseOnce := func(isCompleted bool) { once.Do(func() { w.releaseSlot(source, time.Since(startTime), isCompleted) }) }
+	releaseOnce := func(isCompleted bool) {
+		once.Do(func() { w.releaseSlot(source, time.Since(startTime), isCompleted, isExtra) })
+	}
 	expiry := time.AfterFunc(w.config.MaxDuration, func() { releaseOnce(false) })
 	return func(isCompleted bool) {
 		expiry.Stop()
@@ -59,27 +74,46 @@ func (w *Window[Source]) Acquire(ctx context.Context, source Source) (release fu
 	}, nil
 }
 
-// admitNewSource exceeds the window for a source without a slot if fewer than minSourceCount sources hold all of them.
-// So a few silent sources delay nobody else.
-func (w *Window[Source]) admitNewSource(source Source) bool {
+// admitNewSource admits a source without a slot at once if fewer than minSourceCount sources hold one. A source that is
+// not slow disregards the slow ones, so silent sources delay it only until their first slots end. An extra slot is
+// outside the queue, whose waiters it could otherwise starve.
+func (w *Window[Source]) admitNewSource(source Source) (isAdmitted, isExtra bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.holderCounts[source] > 0 || len(w.holderCounts) >= minSourceCount {
-		return false
+	if w.holderCounts[source] > 0 {
+		return false, false
+	}
+	isSourceSlow, sourceCount := w.isSlow(source), 0
+	for holder := range w.holderCounts {
+		if isSourceSlow || !w.isSlow(holder) {
+			sourceCount++
+		}
+		if sourceCount == minSourceCount {
+			return false, false
+		}
 	}
 	w.holderCounts[source]++
-	w.queue.takeSlot()
-	return true
+	return true, !w.queue.tryAcquire()
 }
 
-func (w *Window[Source]) releaseSlot(source Source, duration time.Duration, isCompleted bool) {
+// isSlow needs the mutex.
+func (w *Window[Source]) isSlow(source Source) bool {
+	slowTime, isKnown := w.slowTimes.Peek(source)
+	return isKnown && time.Since(slowTime) < slowSourceRetention
+}
+
+func (w *Window[Source]) releaseSlot(source Source, duration time.Duration, isCompleted, isExtra bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.holderCounts[source]--
 	if w.holderCounts[source] == 0 {
 		delete(w.holderCounts, source)
 	}
-	switch isSlow := duration > w.config.TargetDuration; {
+	isSlow := duration > w.config.TargetDuration
+	if isSlow {
+		w.slowTimes.Add(source, time.Now())
+	}
+	switch {
 	case isSlow && w.size > w.config.MinSize:
 		w.size--
 		w.queue.takeSlot()
@@ -87,7 +121,9 @@ func (w *Window[Source]) releaseSlot(source Source, duration time.Duration, isCo
 		w.size++
 		w.queue.Release()
 	}
-	w.queue.Release()
+	if !isExtra {
+		w.queue.Release()
+	}
 }
 
 // CountWaiters returns the number of calls of Acquire that wait.
