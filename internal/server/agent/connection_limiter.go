@@ -7,9 +7,12 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
 const (
@@ -30,7 +33,8 @@ func computeConnectionLimit() int {
 }
 
 // connectionLimiter is a listener that makes room at its limit: it closes the least recently used connection
-// that has been unprotected for minEvictionAge. So leaked connections lock nobody out.
+// that has been unprotected for minEvictionAge. So leaked connections lock nobody out. It passes over the sources with
+// few such connections, so one address's flood closes no other's.
 type connectionLimiter struct {
 	net.Listener
 	limit  int
@@ -43,13 +47,16 @@ type connectionLimiter struct {
 	connectionCount int
 	// evictable holds *limitedConnection, the least recently used first.
 	evictable list.List
-	isClosed  bool
+	// evictableCounts has the number of elements of evictable for each source with any.
+	evictableCounts map[netip.Prefix]int
+	isClosed        bool
 }
 
-// limitedConnection's fields other than Conn and limiter need limiter.mutex.
+// limitedConnection's fields other than Conn, limiter and source need limiter.mutex.
 type limitedConnection struct {
 	net.Conn
 	limiter *connectionLimiter
+	source  netip.Prefix
 	// element is nil unless the connection is evictable.
 	element        *list.Element
 	evictionTime   time.Time
@@ -83,6 +90,11 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 			timer.Stop()
 			continue
 		}
+		// The sources that are not passed over have at least half of the evictable connections.
+		if 2*l.evictableCounts[oldest.source] < l.evictable.Len()/len(l.evictableCounts) {
+			oldest.appendToEvictable()
+			continue
+		}
 		oldest.release()
 		oldest.cancelRequests() // A request that has just arrived must send no write.
 		_ = oldest.Conn.Close() // It has no response to lose.
@@ -91,7 +103,9 @@ func (l *connectionLimiter) Accept() (net.Conn, error) {
 			l.logger.Warn("closing idle connections at the limit; a client may leak them", "limit", l.limit)
 		}
 	}
-	connection := &limitedConnection{Conn: accepted, limiter: l, cancelRequests: func() {}}
+	connection := &limitedConnection{
+		Conn: accepted, limiter: l, source: transport.GetSource(accepted.RemoteAddr()), cancelRequests: func() {},
+	}
 	connection.appendToEvictable()
 	l.connectionCount++
 	return connection, nil
@@ -140,6 +154,10 @@ func (c *limitedConnection) appendToEvictable() {
 	if !c.isClosed {
 		c.removeFromEvictable()
 		c.element, c.evictionTime = c.limiter.evictable.PushBack(c), time.Now().Add(minEvictionAge)
+		if c.limiter.evictableCounts == nil {
+			c.limiter.evictableCounts = map[netip.Prefix]int{}
+		}
+		c.limiter.evictableCounts[c.source]++
 		c.limiter.hasRoom.Signal()
 	}
 }
@@ -149,6 +167,10 @@ func (c *limitedConnection) removeFromEvictable() {
 	if c.element != nil {
 		c.limiter.evictable.Remove(c.element)
 		c.element = nil
+		c.limiter.evictableCounts[c.source]--
+		if c.limiter.evictableCounts[c.source] == 0 {
+			delete(c.limiter.evictableCounts, c.source)
+		}
 	}
 }
 
