@@ -45,8 +45,8 @@ type revocationPoll struct {
 	revoke    func(*token)
 	retries   connpool.RetryGate
 	// sequence is the company's revocation sequence at the start of the poll.
-	sequence      uint64
-	pausePerQuery time.Duration
+	sequence uint64
+	pacer    pollPacer
 }
 
 // checkIdleTokens calls revoke for each of roots that has ended. Its reads slow down to the company's request quota.
@@ -72,7 +72,7 @@ func checkIdleTokens(ctx context.Context, roots []*token, timeout time.Duration,
 	}
 	concurrency := int(min(max(quota.MaxRequestsPerSecond/quotaPerPolledToken, minPollConcurrency), maxPollConcurrency))
 	if quota.MaxRequestsPerSecond > 0 {
-		p.pausePerQuery = time.Duration(uint64(concurrency) * pollQuotaDivisor * uint64(time.Second) /
+		p.pacer.pausePerQuery = time.Duration(uint64(concurrency) * pollQuotaDivisor * uint64(time.Second) /
 			quota.MaxRequestsPerSecond)
 	}
 	var checks errgroup.Group
@@ -90,7 +90,11 @@ func (p *revocationPoll) runRead(ctx context.Context, read func(context.Context)
 	return p.retries.RunRequest(ctx, p.timeout, client.ErrRateLimited, func() error {
 		readContext, cancel := context.WithTimeout(ctx, p.timeout)
 		defer cancel()
-		return read(readContext)
+		err := read(readContext)
+		if errors.Is(err, client.ErrRateLimited) {
+			p.pacer.recordRefusal()
+		}
+		return err
 	})
 }
 
@@ -111,7 +115,7 @@ func (p *revocationPoll) checkGroup(ctx context.Context, group *tokenGroup) {
 			isRevoked, err = reader.HasRevokedCertificateSince(ctx, group.fingerprints, group.firstIssuanceTime)
 			return err
 		})
-		p.pauseAfterQueries(ctx, 1)
+		p.pacer.pauseAfterQueries(ctx, 1)
 		if err == nil && !isRevoked {
 			for _, checked := range group.lineages {
 				checked.markChecked(p.sequence)
@@ -136,14 +140,7 @@ func (p *revocationPoll) checkToken(ctx context.Context, root *token) {
 			p.revoke(root)
 		}
 	}
-	p.pauseAfterQueries(ctx, reader.queryCount)
-}
-
-func (p *revocationPoll) pauseAfterQueries(ctx context.Context, queryCount int) {
-	select {
-	case <-time.After(time.Duration(queryCount) * p.pausePerQuery):
-	case <-ctx.Done():
-	}
+	p.pacer.pauseAfterQueries(ctx, reader.queryCount)
 }
 
 // countingReader counts the queries of its successful checks.

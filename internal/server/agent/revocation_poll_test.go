@@ -4,11 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -237,4 +239,46 @@ func TestPollsOfSeveralAgentsStayWithinQuota(t *testing.T) {
 	knownbugtest.ExpectFailure(t, `is not less than "20"`, func(t require.TestingT) {
 		require.Less(t, requestsPerSecond, float64(maxRequestsPerSecond))
 	})
+}
+
+// bucketRevocations refuses the checks that exceed a token bucket, as a replica does.
+type bucketRevocations struct {
+	limitedRevocations
+	bucket *rate.Limiter
+}
+
+func (b *bucketRevocations) HasRevokedCertificateSince(
+	ctx context.Context, fingerprints [][]byte, firstIssuanceTime time.Time,
+) (bool, error) {
+	if !b.bucket.Allow() {
+		return false, client.ErrRateLimited
+	}
+	return b.limitedRevocations.HasRevokedCertificateSince(ctx, fingerprints, firstIssuanceTime)
+}
+
+func TestPollsOfSeveralAgentsYieldAfterRefusals(t *testing.T) {
+	const maxRequestsPerSecond, tokenCount = 20, 100
+	for _, agentCount := range []int{2, 4, 16} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &bucketRevocations{bucket: rate.NewLimiter(maxRequestsPerSecond, maxRequestsPerSecond)}
+			cluster.quota.MaxRequestsPerSecond = maxRequestsPerSecond
+			getReader := func(*token) revocationReader { return cluster }
+			var finishedCount atomic.Int64
+			for range agentCount {
+				go func() {
+					checkIdleTokens(t.Context(), buildIdleTokens(tokenCount), time.Hour, getReader, markRevoked)
+					finishedCount.Add(1)
+				}()
+			}
+			refusedCount, startTime := 0, time.Now()
+			for ; finishedCount.Load() < int64(agentCount); time.Sleep(251 * time.Millisecond) {
+				if !cluster.bucket.Allow() { // A workload's request.
+					refusedCount++
+				}
+			}
+			require.LessOrEqual(t, refusedCount, 2*agentCount)
+			require.Less(t, time.Since(startTime), 3*time.Duration(agentCount*tokenCount)*time.Second/maxRequestsPerSecond)
+			require.Equal(t, agentCount*tokenCount*pki.MaxFingerprintCount, cluster.revocations.askedCount)
+		})
+	}
 }
