@@ -103,7 +103,9 @@ func TestTimersFromBeforeSwitchFireAndCanBeCanceled(t *testing.T) {
 func TestO8CorrectionReportsUnloggedExpiriesOfCompanyTable(t *testing.T) {
 	const keyCount = 8000
 	f := newFixture(t)
-	f.applyInBatches(keyCount, 500, func(index int) *wire.Operation { return f.buildExpiringPut(buildIndexedKey(index), time.Hour) })
+	f.applyInBatches(keyCount, 500, func(index int) *wire.Operation {
+		return f.buildExpiringPut(buildIndexedKey(index), time.Hour)
+	})
 	f.leapTime(year)
 	sequence := f.machine.GetHead().Sequence
 	require.Less(t, f.countRecords(tableExpired), keyCount, "expected a backlog")

@@ -91,7 +91,8 @@ func TestGranteeIndexCoversChangesDuringItsConstruction(t *testing.T) {
 	for index := 0; f.machine.latest.Load().record.GranteeIndexSequence == 0; index += len(principals) {
 		require.Less(t, index, 100)
 		for _, scope := range []string{formatScope(index), formatScope((grantedScopeCount/3-1)*3 - index)} {
-			f.applyOperations(buildScopeRemoval(scope, principals[0]), f.buildScopeGrant(scope, principals[1], permissionRead, 0))
+			grant := f.buildScopeGrant(scope, principals[1], permissionRead, 0)
+			f.applyOperations(buildScopeRemoval(scope, principals[0]), grant)
 			require.Equal(t, f.listVisibleGrants(f.owner, "org1/"), f.listVisibleGrants(reader, "org1/"))
 		}
 	}
@@ -116,7 +117,9 @@ func TestGranteeIndexIsChargedAndRefunded(t *testing.T) {
 // It also checks R4: an answer with the same result and last change does not recur after another one.
 func TestRandomGrantsAreListedAsByScan(t *testing.T) {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
-	scopes := []string{testNamespace, testPrefix + "a", testPrefix + "a/", testPrefix + "a/b/", "org1/other", "org1/other/a/"}
+	scopes := []string{
+		testNamespace, testPrefix + "a", testPrefix + "a/", testPrefix + "a/b/", "org1/other", "org1/other/a/",
+	}
 	principals := []string{
 		"spiffe://org1.example/team/", "spiffe://org1.example/team/app", "spiffe://org1.example/team/app2",
 		"spiffe://org2.example/", "spiffe://org2.example/app", "spiffe://org2.example/other", "spiffe://org3.example/",
@@ -131,7 +134,8 @@ func TestRandomGrantsAreListedAsByScan(t *testing.T) {
 		f.now = f.now.Add(time.Second)
 		grant := f.buildScopeGrant(scope, principal, permissionPut, time.Duration(random.IntN(3))*10*time.Second)
 		f.executeBlock(f.signTransaction(f.owner, [][]*wire.Operation{
-			{buildCreateNamespace("org1/other")}, {buildCreateScope(scope), grant}, {grant}, {grant, buildDeleteScope("org1/none")},
+			{buildCreateNamespace("org1/other")}, {buildCreateScope(scope), grant}, {grant},
+			{grant, buildDeleteScope("org1/none")},
 			{buildScopeRemoval(scope, principal)}, {buildScopeRemoval(scope, principal)}, {buildDeleteScope(scope)},
 		}[random.IntN(7)]...))
 		for index, reader := range readers {

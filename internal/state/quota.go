@@ -202,8 +202,8 @@ func computeRecordWork(key, value []byte) int64 {
 		table = tableTimer
 	}
 	switch table {
-	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard, tableWorkload, tableSpentToken, tableDeferredTimer,
-		tableGrantee:
+	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard,
+		tableWorkload, tableSpentToken, tableDeferredTimer, tableGrantee:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork
 	default:
 		return 0

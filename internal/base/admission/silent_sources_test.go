@@ -37,7 +37,9 @@ func TestManySilentSourcesDelayNoOther(t *testing.T) {
 
 // runBesideSilentSources returns the longest wait of the calls of acquire, which start after each of silentCount
 // sources has begun to take slots and never release them. With queuedCount, each also keeps that many calls waiting.
-func runBesideSilentSources(t *testing.T, silentCount, queuedCount int, acquire func(window *Window[int], index int)) (longestWait time.Duration) {
+func runBesideSilentSources(
+	t *testing.T, silentCount, queuedCount int, acquire func(window *Window[int], index int),
+) (longestWait time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		window := NewWindow[int](silentWindowConfig)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
