@@ -115,3 +115,13 @@ func (s *Session) checkScopeEmpty(ctx context.Context, scope string) error {
 	}
 	return nil
 }
+
+// GetScopeDeletionSequence returns a sequence number that rises with each deletion of a namespace or another scope of
+// the session's company. It can also rise with a change of the session's own access.
+func (s *Session) GetScopeDeletionSequence(ctx context.Context) (uint64, error) {
+	// The last change of a list covers the deletions and the scopes that it visits, and this page follows all of those.
+	namespace := s.company + "/" + operation.DefaultNamespace
+	query := &wire.NamespaceListQuery{Company: s.company, Prefix: namespace, After: namespace + "0"}
+	page, err := s.readPage(ctx, s.company, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: query}})
+	return page.LastChange, err
+}

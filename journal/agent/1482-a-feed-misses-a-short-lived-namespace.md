@@ -4,4 +4,4 @@ A model tester created a namespace, put and purged a key, and deleted the namesp
 
 The feed lists the namespaces every 20 s, and notices only the deletion of one that it watches. This is open, and no fix was attempted: the company's `ScopeDeletionSequence` is not a field of any query result, and it also advances when a prefix's scope is deleted, which loses no event.
 
-Expected failure: `TestFeedEndsAfterDeletionOfUnwatchedNamespace`.
+Entry 1803 fixes it.

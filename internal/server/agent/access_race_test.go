@@ -8,7 +8,6 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestScanFollowsGrantThatIsNarrowedMeanwhile(t *testing.T) {
@@ -48,6 +47,18 @@ func TestFeedEndsAfterDeletionOfUnwatchedNamespace(t *testing.T) {
 	const namespace = "org1/temporary"
 	operator := endtoend.StartCluster(t, endtoend.Options{}).OpenSession(0)
 	pollErr, startErr := agent.PollFeedAfterChange(t.Context(), operator, endtoend.OperationTimeout, func() {
+		grant := client.Grant{Grantee: "spiffe://org2.example/", Permission: client.PermissionRead}
+		_, err := operator.CreateNamespace(endtoend.NewContext(t), "org1/lasting", grant)
+		require.NoError(t, err)
+		for _, scope := range []string{"org1/default", "org1/default/inner/"} {
+			_, err = operator.Grant(endtoend.NewContext(t), scope, grant)
+			require.NoError(t, err)
+		}
+	})
+	require.NoError(t, startErr)
+	require.NoError(t, pollErr)
+
+	pollErr, startErr = agent.PollFeedAfterChange(t.Context(), operator, endtoend.OperationTimeout, func() {
 		_, err := operator.CreateNamespace(endtoend.NewContext(t), namespace)
 		require.NoError(t, err)
 		endtoend.PutValue(t, operator, namespace+"/key", nil)
@@ -57,7 +68,5 @@ func TestFeedEndsAfterDeletionOfUnwatchedNamespace(t *testing.T) {
 		require.NoError(t, err)
 	})
 	require.NoError(t, startErr)
-	knownbugtest.ExpectFailure(t, `"not found" in chain but got nil`, func(t require.TestingT) {
-		require.ErrorIs(t, pollErr, client.ErrNotFound)
-	})
+	require.ErrorIs(t, pollErr, client.ErrNotFound)
 }

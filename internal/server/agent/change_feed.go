@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
 const (
@@ -33,6 +35,8 @@ type changeFeed struct {
 	workers sync.WaitGroup
 	// denials has an element if a watch was denied since the last poll began.
 	denials chan struct{}
+	// deletionSequence is the first result of Session.GetScopeDeletionSequence, or nil. Only addWatches uses it.
+	deletionSequence *uint64
 
 	mutex sync.Mutex
 	// watches is indexed by target. A denied one stays until a poll has looked for narrower access.
@@ -133,6 +137,9 @@ func (f *changeFeed) getCursor() (cursor client.Cursor, hasWatch bool) {
 func (f *changeFeed) addWatches(from client.Cursor) error {
 	ctx, cancel := context.WithTimeout(f.ctx, f.timeout)
 	defer cancel()
+	if err := f.checkDeletions(ctx); err != nil {
+		return err
+	}
 	var lists, starts errgroup.Group
 	starts.SetLimit(maxSubscriptionReadCount)
 	for _, company := range f.session.GetClient().GetTrust().GetAllCompanies() {
@@ -153,6 +160,24 @@ func (f *changeFeed) addWatches(from client.Cursor) error {
 		})
 	}
 	return errors.Join(lists.Wait(), starts.Wait())
+}
+
+// checkDeletions returns client.ErrNotFound to an operator if a scope of its company was deleted since the first call.
+// That may have been a namespace which no poll has listed, and whose changes can no longer be read.
+func (f *changeFeed) checkDeletions(ctx context.Context) error {
+	_, path, _ := strings.Cut(strings.TrimPrefix(f.session.GetID(), "spiffe://"), "/")
+	if role, _ := pki.ParseRole("/" + path); role != pki.RoleOperator {
+		return nil
+	}
+	switch sequence, err := f.session.GetScopeDeletionSequence(ctx); {
+	case err != nil:
+		return err
+	case f.deletionSequence == nil:
+		f.deletionSequence = &sequence
+	case sequence > *f.deletionSequence:
+		return fmt.Errorf("%w: a namespace or prefix of %s was deleted", client.ErrNotFound, f.session.GetCompany())
+	}
+	return nil
 }
 
 // addWatch watches target unless a watch covers it. The new watch continues those inside it, and a denied
