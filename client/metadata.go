@@ -19,6 +19,9 @@ type VersionInfo struct {
 	Sequence  uint64    `json:"sequence"`
 	Index     uint32    `json:"index"`
 	CreatedAt time.Time `json:"created_at"`
+	// ValueCreatedAt, for a copy by a grant or an undelete under protocol version 2, is CreatedAt of its original.
+	// Otherwise it is the zero time.
+	ValueCreatedAt time.Time `json:"value_created_at,omitzero"`
 	// DeletionTime is when the version was deleted or will expire, or the zero time.
 	DeletionTime time.Time `json:"deletion_time,omitzero"`
 	// ExplicitExpiry is the time from Operation.WithExpiry while the version has a value, or the zero time.
@@ -183,7 +186,7 @@ func convertVersion(version *wire.VersionMetadata) VersionInfo {
 		Version: version.GetVersion(), Sequence: version.GetSequence(), Index: version.GetIndex(),
 		CreatedAt: convertLogTime(version.GetCreatedAtNs()), DeletionTime: convertLogTime(version.GetDeletionTimeNs()),
 		IsDeleted: version.GetIsDeleted(), IsDestroyed: version.GetIsDestroyed(), ImportID: version.GetImportId(),
-		HasDefaultExpiry: version.GetHasDefaultExpiry(),
+		HasDefaultExpiry: version.GetHasDefaultExpiry(), ValueCreatedAt: convertLogTime(version.GetValueCreatedAtNs()),
 	}
 	if !info.IsDeleted && !info.IsDestroyed && !info.HasDefaultExpiry {
 		info.ExplicitExpiry = info.DeletionTime

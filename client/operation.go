@@ -38,6 +38,7 @@ type Operation struct {
 	importID         uint64
 	keepsVersions    bool
 	keepsExpiry      bool
+	repeatsValue     bool
 }
 
 // NewPut returns an operation that stores a new version of key.

@@ -303,5 +303,7 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 
 // buildEqualPut returns a copy of the current value. It keeps the import ID, so a later import continues the key.
 func buildEqualPut(current GetResult) Operation {
-	return NewCopy(current.Key, current.Secret).WithExpectedVersion(current.CurrentVersion).WithImportID(current.ImportID)
+	put := NewCopy(current.Key, current.Secret).WithExpectedVersion(current.CurrentVersion).WithImportID(current.ImportID)
+	put.repeatsValue = true
+	return put
 }

@@ -253,7 +253,7 @@ func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedT
 		transaction.appendStep(index, &wire.Operation{Kind: &wire.Operation_Put{Put: &wire.Put{
 			Key: step.key, Ciphertext: ciphertext, DataKeyVersion: key.name.Version, ExpectedVersion: step.expectedVersion, ExpiresAtNs: step.getExpiryNs(),
 			IsDataKeyFresh: true, HasDefaultExpiry: step.hasDefaultExpiry, ImportId: step.importID,
-			ScopeLength: scopeLength, KeepsVersions: step.keepsVersions,
+			ScopeLength: scopeLength, KeepsVersions: step.keepsVersions, RepeatsValue: step.repeatsValue,
 		}}})
 	}
 	return nil

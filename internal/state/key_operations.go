@@ -76,6 +76,9 @@ func (e *executor) executePut(put *wire.Put, result *wire.OperationResult) wire.
 		e.scheduleExpiry(key, version, put.ExpiresAtNs)
 	}
 	previous := record.Current
+	if put.RepeatsValue && hasValue(previous) {
+		version.Metadata.ValueCreatedAtNs = cmp.Or(previous.Metadata.ValueCreatedAtNs, previous.Metadata.CreatedAtNs)
+	}
 	record.Current = version
 	e.countPut(key, previous)
 	if previous == nil {

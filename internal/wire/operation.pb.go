@@ -584,6 +584,7 @@ type Put struct {
 	// As in VersionMetadata. It must name the key's innermost scope, or the result is CODE_STALE_DATA_KEY.
 	ScopeLength   uint32 `protobuf:"varint,100,opt,name=scope_length,json=scopeLength,proto3" json:"scope_length,omitempty"`
 	KeepsVersions bool   `protobuf:"varint,101,opt,name=keeps_versions,json=keepsVersions,proto3" json:"keeps_versions,omitempty"` // The put prunes only what exceeds MaxVersionCount.
+	RepeatsValue  bool   `protobuf:"varint,102,opt,name=repeats_value,json=repeatsValue,proto3" json:"repeats_value,omitempty"`    // The writer states that the plaintext equals that of the current version.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +685,13 @@ func (x *Put) GetScopeLength() uint32 {
 func (x *Put) GetKeepsVersions() bool {
 	if x != nil {
 		return x.KeepsVersions
+	}
+	return false
+}
+
+func (x *Put) GetRepeatsValue() bool {
+	if x != nil {
+		return x.RepeatsValue
 	}
 	return false
 }
@@ -2572,7 +2580,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\vspend_token\x18\x11 \x01(\v2\x15.heptad.v1.SpendTokenH\x00R\n" +
 	"spendToken\x12>\n" +
 	"\rconfirm_trust\x18Q \x01(\v2\x17.heptad.v1.ConfirmTrustH\x00R\fconfirmTrustB\x06\n" +
-	"\x04kind\"\x8a\x03\n" +
+	"\x04kind\"\xaf\x03\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
 	"\n" +
@@ -2585,7 +2593,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x12has_default_expiry\x18\a \x01(\bR\x10hasDefaultExpiry\x12\x1b\n" +
 	"\timport_id\x18\b \x01(\x04R\bimportId\x12!\n" +
 	"\fscope_length\x18d \x01(\rR\vscopeLength\x12%\n" +
-	"\x0ekeeps_versions\x18e \x01(\bR\rkeepsVersionsB\x13\n" +
+	"\x0ekeeps_versions\x18e \x01(\bR\rkeepsVersions\x12#\n" +
+	"\rrepeats_value\x18f \x01(\bR\frepeatsValueB\x13\n" +
 	"\x11_expected_version\"\xd8\x01\n" +
 	"\x10VersionSelection\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1a\n" +

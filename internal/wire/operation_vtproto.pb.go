@@ -255,6 +255,7 @@ func (m *Put) CloneVT() *Put {
 	r.ImportId = m.ImportId
 	r.ScopeLength = m.ScopeLength
 	r.KeepsVersions = m.KeepsVersions
+	r.RepeatsValue = m.RepeatsValue
 	if rhs := m.Ciphertext; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1581,6 +1582,9 @@ func (this *Put) EqualVT(that *Put) bool {
 		return false
 	}
 	if this.KeepsVersions != that.KeepsVersions {
+		return false
+	}
+	if this.RepeatsValue != that.RepeatsValue {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3110,6 +3114,18 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepeatsValue {
+		i--
+		if m.RepeatsValue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.KeepsVersions {
 		i--
@@ -5185,6 +5201,9 @@ func (m *Put) SizeVT() (n int) {
 	if m.KeepsVersions {
 		n += 3
 	}
+	if m.RepeatsValue {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7078,6 +7097,26 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsVersions = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12223,6 +12262,26 @@ func (m *Put) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepsVersions = bool(v != 0)
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepeatsValue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RepeatsValue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

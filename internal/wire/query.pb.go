@@ -1149,8 +1149,10 @@ type VersionMetadata struct {
 	// The length of the prefix of the key's full name that is the scope of the data key, or 0 for the namespace.
 	ScopeLength    uint32         `protobuf:"varint,11,opt,name=scope_length,json=scopeLength,proto3" json:"scope_length,omitempty"`
 	UndeleteAccess UndeleteAccess `protobuf:"varint,12,opt,name=undelete_access,json=undeleteAccess,proto3,enum=heptad.v1.UndeleteAccess" json:"undelete_access,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// After a put with repeats_value: created_at_ns of the first of the consecutive versions with this value.
+	ValueCreatedAtNs int64 `protobuf:"varint,13,opt,name=value_created_at_ns,json=valueCreatedAtNs,proto3" json:"value_created_at_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VersionMetadata) Reset() {
@@ -1265,6 +1267,13 @@ func (x *VersionMetadata) GetUndeleteAccess() UndeleteAccess {
 		return x.UndeleteAccess
 	}
 	return UndeleteAccess_UNDELETE_ACCESS_UNSPECIFIED
+}
+
+func (x *VersionMetadata) GetValueCreatedAtNs() int64 {
+	if x != nil {
+		return x.ValueCreatedAtNs
+	}
+	return 0
 }
 
 // KeyValue is the answer for one key.
@@ -3786,7 +3795,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
 	"\x10includes_deleted\x18\x03 \x01(\bR\x0fincludesDeleted\"8\n" +
 	"\rMultiGetQuery\x12'\n" +
-	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xc9\x03\n" +
+	"\x04gets\x18\x01 \x03(\v2\x13.heptad.v1.GetQueryR\x04gets\"\xf8\x03\n" +
 	"\x0fVersionMetadata\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
@@ -3801,7 +3810,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\timport_id\x18\n" +
 	" \x01(\x04R\bimportId\x12!\n" +
 	"\fscope_length\x18\v \x01(\rR\vscopeLength\x12B\n" +
-	"\x0fundelete_access\x18\f \x01(\x0e2\x19.heptad.v1.UndeleteAccessR\x0eundeleteAccess\"\xe0\x02\n" +
+	"\x0fundelete_access\x18\f \x01(\x0e2\x19.heptad.v1.UndeleteAccessR\x0eundeleteAccess\x12-\n" +
+	"\x13value_created_at_ns\x18\r \x01(\x03R\x10valueCreatedAtNs\"\xe0\x02\n" +
 	"\bKeyValue\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x124\n" +
 	"\aversion\x18\x02 \x01(\v2\x1a.heptad.v1.VersionMetadataR\aversion\x12\x1e\n" +

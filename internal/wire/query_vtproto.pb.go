@@ -474,6 +474,7 @@ func (m *VersionMetadata) CloneVT() *VersionMetadata {
 	r.ImportId = m.ImportId
 	r.ScopeLength = m.ScopeLength
 	r.UndeleteAccess = m.UndeleteAccess
+	r.ValueCreatedAtNs = m.ValueCreatedAtNs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2322,6 +2323,9 @@ func (this *VersionMetadata) EqualVT(that *VersionMetadata) bool {
 		return false
 	}
 	if this.UndeleteAccess != that.UndeleteAccess {
+		return false
+	}
+	if this.ValueCreatedAtNs != that.ValueCreatedAtNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4662,6 +4666,11 @@ func (m *VersionMetadata) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ValueCreatedAtNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValueCreatedAtNs))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.UndeleteAccess != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndeleteAccess))
@@ -7573,6 +7582,9 @@ func (m *VersionMetadata) SizeVT() (n int) {
 	}
 	if m.UndeleteAccess != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndeleteAccess))
+	}
+	if m.ValueCreatedAtNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValueCreatedAtNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11368,6 +11380,25 @@ func (m *VersionMetadata) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UndeleteAccess |= UndeleteAccess(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueCreatedAtNs", wireType)
+			}
+			m.ValueCreatedAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueCreatedAtNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19785,6 +19816,25 @@ func (m *VersionMetadata) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UndeleteAccess |= UndeleteAccess(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValueCreatedAtNs", wireType)
+			}
+			m.ValueCreatedAtNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValueCreatedAtNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

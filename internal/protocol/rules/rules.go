@@ -152,6 +152,8 @@ const (
 	UndeleteAccess = Feature(Revision4)
 	// DeletedValueReads: a reader that may undelete a version can read it while it is deleted.
 	DeletedValueReads = Feature(Revision4)
+	// ValueCreationTimes: a put that repeats the current value keeps the time at which that value was first saved.
+	ValueCreationTimes = Feature(Revision4)
 	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
 	RetainedExpiry = Feature(Revision4)
 	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -39,14 +40,15 @@ func readStaticCredentials(c *call) error {
 	if len(secret.Value) > maxUnreservedBytes || json.Unmarshal(secret.Value, &value) != nil || value.Username == "" || value.Password == "" {
 		return newBadRequestError("the value of %s is no JSON object with username and password of at most %d bytes", c.key, maxUnreservedBytes)
 	}
-	period := getRotationPeriod(secret)
+	period, rotationTime := getRotationPeriod(secret), cmp.Or(secret.ValueCreatedAt, secret.CreatedAt)
 	// Clients read again after ttl. The poll interval bounds it, so that they also notice an unscheduled rotation.
 	ttl := c.agent.getPollSeconds(secret)
-	if remainingSeconds := max(int64(time.Until(secret.CreatedAt.Add(period))/time.Second), 1); period > 0 && (ttl == 0 || remainingSeconds < ttl) {
+	remainingSeconds := max(int64(time.Until(rotationTime.Add(period))/time.Second), 1)
+	if period > 0 && (ttl == 0 || remainingSeconds < ttl) {
 		ttl = remainingSeconds
 	}
 	return c.sendData(map[string]any{
-		"username": value.Username, "password": value.Password, "last_vault_rotation": formatTime(secret.CreatedAt),
+		"username": value.Username, "password": value.Password, "last_vault_rotation": formatTime(rotationTime),
 		"rotation_period": int64(period / time.Second), "ttl": ttl,
 	})
 }

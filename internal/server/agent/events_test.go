@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
@@ -298,17 +299,37 @@ func BenchmarkEvents(b *testing.B) {
 }
 
 func (f *fixture) testGrantKeepsLastRotationTime(t *testing.T) {
-	f.Require(t, 200, "PUT", dataPath+"granted-static/billing", `{"data":{"username":"a","password":"p"}}`)
-	readRotationTime := func() string {
-		response := f.Require(t, 200, "GET", "database/static-creds/granted-static/billing", "")
-		return response.GetString(t, "data.last_vault_rotation")
-	}
-	expected := readRotationTime()
-	grant := client.Grant{Grantee: f.session.GetID(), Permission: client.PermissionRead}
-	_, err := f.session.Grant(endtoend.NewContext(t), "org1/default/granted-static/", grant)
-	require.NoError(t, err)
-	actual := readRotationTime()
+	expected, actual := readRotationTimesAroundGrants(t, f.Caller, f.session)
+	require.Equal(t, expected, actual)
+}
+
+func TestGrantKeepsLastRotationTimeUnderProtocolVersion1(t *testing.T) {
+	t.Parallel()
+	cluster := endtoend.StartCluster(t, endtoend.Options{HasBaseRules: true})
+	settings := agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath, Timeout: endtoend.OperationTimeout}
+	expected, actual := readRotationTimesAroundGrants(t, agenttest.StartAgent(t, settings), cluster.OpenSession(0))
 	knownbugtest.ExpectFailure(t, `expected: "\d{4}-\S+Z" actual : "\d{4}-\S+Z"`, func(t require.TestingT) {
 		require.Equal(t, expected, actual)
 	})
+}
+
+// readRotationTimesAroundGrants has two first grants copy a value, and requires that a put then changes the time.
+func readRotationTimesAroundGrants(
+	t *testing.T, caller agenttest.Caller, operator *client.Session,
+) (before, after string) {
+	readRotationTime := func() string {
+		response := caller.Require(t, 200, "GET", "database/static-creds/granted-static/billing", "")
+		return response.GetString(t, "data.last_vault_rotation")
+	}
+	caller.Require(t, 200, "PUT", dataPath+"granted-static/billing", `{"data":{"username":"a","password":"p"}}`)
+	before = readRotationTime()
+	grant := client.Grant{Grantee: operator.GetID(), Permission: client.PermissionRead}
+	for _, scope := range []string{"org1/default/granted-static/", "org1/default/granted-static/billing"} {
+		_, err := operator.Grant(endtoend.NewContext(t), scope, grant)
+		require.NoError(t, err)
+	}
+	after = readRotationTime()
+	caller.Require(t, 200, "PUT", dataPath+"granted-static/billing", `{"data":{"username":"b","password":"q"}}`)
+	require.NotEqual(t, after, readRotationTime())
+	return before, after
 }
