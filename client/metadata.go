@@ -34,6 +34,9 @@ type VersionInfo struct {
 	IsDestroyed bool `json:"is_destroyed"`
 	// ImportID is from Operation.WithImportID on the put, or on the last delete or undelete that changed the version.
 	ImportID uint64 `json:"import_id,omitzero"`
+	// ScopeLength is the length of the name of the prefix or key whose data key encrypts the version, or 0 for the
+	// namespace's.
+	ScopeLength uint32 `json:"-"`
 }
 
 // KeyMetadata is a key's settings and history.
@@ -187,6 +190,7 @@ func convertVersion(version *wire.VersionMetadata) VersionInfo {
 		CreatedAt: convertLogTime(version.GetCreatedAtNs()), DeletionTime: convertLogTime(version.GetDeletionTimeNs()),
 		IsDeleted: version.GetIsDeleted(), IsDestroyed: version.GetIsDestroyed(), ImportID: version.GetImportId(),
 		HasDefaultExpiry: version.GetHasDefaultExpiry(), ValueCreatedAt: convertLogTime(version.GetValueCreatedAtNs()),
+		ScopeLength: version.GetScopeLength(),
 	}
 	if !info.IsDeleted && !info.IsDestroyed && !info.HasDefaultExpiry {
 		info.ExplicitExpiry = info.DeletionTime

@@ -2,6 +2,7 @@ package importexport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,32 @@ func (k *keyImport) getVaultVersion(version client.VersionInfo) (number uint64, 
 		return version.ImportID - k.baseImportID, true
 	}
 	return k.existing.GetVaultVersion(version.Version), false
+}
+
+// identifyEarlierCopies sets the import ID in k.existing of each copy that a first grant of v0.4.0 has made without
+// one, and returns the operations that save those IDs. Such a copy is the first version under an inner scope's data
+// key, and has the value of its imported predecessor.
+func (k *keyImport) identifyEarlierCopies(ctx context.Context) (operations []client.Operation, _ error) {
+	for index := 1; index < len(k.existing.Versions); index++ {
+		previous, version := k.existing.Versions[index-1], &k.existing.Versions[index]
+		_, followsImport := k.getVaultVersion(previous)
+		if !followsImport || version.ImportID != 0 || version.ScopeLength <= previous.ScopeLength ||
+			!version.ExplicitExpiry.IsZero() {
+			continue
+		}
+		previousValue, previousErr := k.readValue(ctx, previous.Version)
+		value, err := k.readValue(ctx, version.Version)
+		switch err := cmp.Or(previousErr, err); {
+		case errors.Is(err, client.ErrNotFound):
+		case err != nil:
+			return nil, err
+		case bytes.Equal(previousValue, value):
+			version.ImportID = previous.ImportID
+			undelete := client.NewUndelete(k.Key, version.Version).WithDefaultExpiry(version.DeletionTime)
+			operations = append(operations, undelete.WithImportID(version.ImportID))
+		}
+	}
+	return operations, nil
 }
 
 // countRetainedVersions returns how many versions hold those that Vault retains. A first grant's copy of a version has
@@ -85,11 +112,16 @@ func (k *keyImport) compareVersions(ctx context.Context, hasNewVersions bool) (o
 	return operations, nil
 }
 
-func (k *keyImport) compareValue(ctx context.Context, version, vaultNumber uint64, expected []byte) error {
+func (k *keyImport) readValue(ctx context.Context, version uint64) ([]byte, error) {
 	secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) {
 		return k.importer.Session.GetVersion(ctx, k.Key, version)
 	})
-	if errors.Is(err, client.ErrNotFound) || err == nil && !bytes.Equal(secret.Value, expected) {
+	return secret.Value, err
+}
+
+func (k *keyImport) compareValue(ctx context.Context, version, vaultNumber uint64, expected []byte) error {
+	value, err := k.readValue(ctx, version)
+	if errors.Is(err, client.ErrNotFound) || (err == nil && !bytes.Equal(value, expected)) {
 		return fmt.Errorf("%w: version %d differs from Vault's", ErrDiverged, vaultNumber)
 	}
 	return err

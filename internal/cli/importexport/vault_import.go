@@ -98,6 +98,10 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 	}
 	digest := sha256.Sum256([]byte(k.original.CreatedTime))
 	k.baseImportID = binary.BigEndian.Uint64(digest[:]) >> 1
+	identifications, err := k.identifyEarlierCopies(ctx)
+	if err != nil {
+		return err
+	}
 	var copiedCount uint64
 	if versions := k.existing.Versions; len(versions) > 0 {
 		copiedCount, _ = k.getVaultVersion(versions[len(versions)-1])
@@ -109,6 +113,7 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 	if err != nil {
 		return err
 	}
+	operations = append(identifications, operations...)
 	if k.Action == ActionUpdate && !k.hasSameSettings() && k.existing.ImportID != k.baseImportID {
 		return fmt.Errorf("%w: its settings or custom metadata differ from Vault's, and no import of this key has set them", ErrDiverged)
 	}

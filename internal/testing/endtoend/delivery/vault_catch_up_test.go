@@ -13,7 +13,6 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // listVersionValues returns the value of each retained version of key, or "removed".
@@ -105,17 +104,37 @@ func (f *fixture) testImportDestroysItsInterimValue(t *testing.T) {
 }
 
 func (f *fixture) testReimportAfterEarlierReleasesGrant(t *testing.T) {
-	const prefix, key = "org1/default/copied-import/", "org1/default/copied-import/key"
-	vault, importVault := f.startVault(t, prefix)
-	vault.storeKey("key", "", `{"value":"1"}`)
-	importVault(0)
-	// Like a first grant of v0.4.0, this leaves a copy without an import ID.
-	_, err := f.session.Commit(endtoend.NewContext(t), client.NewPut(key, []byte(`{"value":"1"}`)))
-	require.NoError(t, err)
+	const first, second = `{"value":"1"}`, `{"value":"2"}`
+	for name, example := range map[string]struct {
+		value            string
+		hasGrant, isCopy bool
+	}{"copied": {"1", true, true}, "repeated": {"1", false, false}, "overwritten": {"0", true, false}} {
+		prefix := "org1/default/" + name + "-import/"
+		key := prefix + "key"
+		vault, importVault := f.startVault(t, prefix)
+		vault.storeKey("key", "", first)
+		importVault(0)
+		// The grant omits a deleted version. So this leaves what a first grant of v0.4.0 does: no import ID in version 2.
+		importID := f.getMetadata(t, key).Versions[0].ImportID
+		_, err := f.session.Delete(endtoend.NewContext(t), key)
+		require.NoError(t, err)
+		if example.hasGrant {
+			f.requireStatus(t, 0, "namespace", "grant", prefix, "org1/billing")
+		}
+		_, err = f.session.Commit(endtoend.NewContext(t),
+			client.NewPut(key, []byte(example.value)), client.NewUndelete(key, 1).WithImportID(importID))
+		require.NoError(t, err)
 
-	vault.storeKey("key", "", `{"value":"1"}`, `{"value":"2"}`)
-	output := importVault(1)
-	knownbugtest.ExpectFailure(t, `already has a different history: version 2 differs`, func(t require.TestingT) {
-		require.NotContains(t, output, "1 skipped")
-	})
+		vault.storeKey("key", "", first, second)
+		if !example.isCopy {
+			require.Contains(t, importVault(1), "1 skipped", name)
+			continue
+		}
+		importVault(0)
+		require.Equal(t, []string{"1", "1", "2"}, f.listVersionValues(t, key))
+		vault.storeKey("key", "", "destroyed", second)
+		importVault(0)
+		require.Equal(t, []string{"removed", "removed", "2"}, f.listVersionValues(t, key))
+		require.Contains(t, importVault(0), "1 unchanged")
+	}
 }
