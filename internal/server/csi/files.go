@@ -116,10 +116,15 @@ func readFiles(ctx context.Context, session *client.Session, objects []object) (
 	if err != nil {
 		return nil, err
 	}
-	response := &v1alpha1.MountResponse{}
+	response, responseBytes := &v1alpha1.MountResponse{}, 0
 	addFile := func(filePath string, mode int32, content []byte, version uint64) {
-		response.Files = append(response.Files, &v1alpha1.File{Path: filePath, Mode: mode, Contents: content})
-		response.ObjectVersion = append(response.ObjectVersion, &v1alpha1.ObjectVersion{Id: filePath, Version: strconv.FormatUint(version, 10)})
+		entry := &v1alpha1.MountResponse{
+			Files:         []*v1alpha1.File{{Path: filePath, Mode: mode, Contents: content}},
+			ObjectVersion: []*v1alpha1.ObjectVersion{{Id: filePath, Version: strconv.FormatUint(version, 10)}},
+		}
+		responseBytes += proto.Size(entry) // The encoding of a repeated field concatenates its elements.
+		response.Files = append(response.Files, entry.Files...)
+		response.ObjectVersion = append(response.ObjectVersion, entry.ObjectVersion...)
 	}
 	if len(files) == 0 {
 		addFile(emptyMarkerPath, defaultFileMode, nil, 0)
@@ -137,7 +142,7 @@ func readFiles(ctx context.Context, session *client.Session, objects []object) (
 			}
 		}
 		addFile(file.Path, file.mode, secret.Value, secret.Version)
-		if proto.Size(response) > maxVolumeBytes {
+		if responseBytes > maxVolumeBytes {
 			return nil, fmt.Errorf("%w: the files and their paths exceed %d bytes; split them among volumes",
 				client.ErrInvalid, maxVolumeBytes)
 		}
