@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,7 +56,11 @@ The next "heptad company publish-keys" revokes every earlier CA and first operat
 			message += fmt.Sprintf("\nThe previous %s is unreadable, so its key stays valid. To revoke it, run "+
 				"`heptad company revoke-certificate` on a copy, or with --ca on a credential that it signed.", path)
 		}
-		return message, provisioning.ReissueCredentials(directory, rootPath, time.Now())
+		if err := provisioning.ReissueCredentials(directory, rootPath, time.Now()); err != nil {
+			// Files have changed, so the cause must not select an exit status that promises otherwise.
+			return "", addHint(errors.New(err.Error()), "The reissue is incomplete. Correct that cause and repeat it.")
+		}
+		return message, nil
 	})
 }
 
@@ -67,6 +72,9 @@ func publishDescription(
 	description, err := config.ParseDescription(content)
 	if err != nil {
 		return result, 0, fmt.Errorf("%w: company description: %w", client.ErrInvalid, err)
+	}
+	if err := provisioning.CheckReissueComplete(description); err != nil {
+		return result, 0, newUsageError("%s: %w", path, err)
 	}
 	var chains [][]*x509.Certificate
 	for index, chain := range description.PendingRevocations {

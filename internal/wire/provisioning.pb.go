@@ -31,8 +31,10 @@ type CompanyDescription struct {
 	CreatedAtNs   int64                  `protobuf:"varint,5,opt,name=created_at_ns,json=createdAtNs,proto3" json:"created_at_ns,omitempty"`
 	// What `company reissue` has replaced, and `company publish-keys` has yet to revoke.
 	PendingRevocations []*CertificateChain `protobuf:"bytes,6,rep,name=pending_revocations,json=pendingRevocations,proto3" json:"pending_revocations,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set until `company reissue` has replaced all that pending_revocations names. v0.4.0 refuses such a file.
+	IsReissueIncomplete bool `protobuf:"varint,7,opt,name=is_reissue_incomplete,json=isReissueIncomplete,proto3" json:"is_reissue_incomplete,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CompanyDescription) Reset() {
@@ -107,11 +109,18 @@ func (x *CompanyDescription) GetPendingRevocations() []*CertificateChain {
 	return nil
 }
 
+func (x *CompanyDescription) GetIsReissueIncomplete() bool {
+	if x != nil {
+		return x.IsReissueIncomplete
+	}
+	return false
+}
+
 var File_heptad_v1_provisioning_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_provisioning_proto_rawDesc = "" +
 	"\n" +
-	"\x1cheptad/v1/provisioning.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xbd\x02\n" +
+	"\x1cheptad/v1/provisioning.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xf1\x02\n" +
 	"\x12CompanyDescription\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12)\n" +
 	"\x06member\x18\x02 \x01(\v2\x11.heptad.v1.MemberR\x06member\x12,\n" +
@@ -120,7 +129,8 @@ const file_heptad_v1_provisioning_proto_rawDesc = "" +
 	"parameters\x18\x04 \x01(\v2\x15.heptad.v1.ParametersR\n" +
 	"parameters\x12\"\n" +
 	"\rcreated_at_ns\x18\x05 \x01(\x03R\vcreatedAtNs\x12L\n" +
-	"\x13pending_revocations\x18\x06 \x03(\v2\x1b.heptad.v1.CertificateChainR\x12pendingRevocationsB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x13pending_revocations\x18\x06 \x03(\v2\x1b.heptad.v1.CertificateChainR\x12pendingRevocations\x122\n" +
+	"\x15is_reissue_incomplete\x18\a \x01(\bR\x13isReissueIncompleteB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_provisioning_proto_rawDescOnce sync.Once

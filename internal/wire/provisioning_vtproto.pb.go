@@ -29,6 +29,7 @@ func (m *CompanyDescription) CloneVT() *CompanyDescription {
 	r.Keys = m.Keys.CloneVT()
 	r.Parameters = m.Parameters.CloneVT()
 	r.CreatedAtNs = m.CreatedAtNs
+	r.IsReissueIncomplete = m.IsReissueIncomplete
 	if rhs := m.PendingRevocations; rhs != nil {
 		tmpContainer := make([]*CertificateChain, len(rhs))
 		for k, v := range rhs {
@@ -85,6 +86,9 @@ func (this *CompanyDescription) EqualVT(that *CompanyDescription) bool {
 			}
 		}
 	}
+	if this.IsReissueIncomplete != that.IsReissueIncomplete {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -124,6 +128,16 @@ func (m *CompanyDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsReissueIncomplete {
+		i--
+		if m.IsReissueIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.PendingRevocations) > 0 {
 		for iNdEx := len(m.PendingRevocations) - 1; iNdEx >= 0; iNdEx-- {
@@ -209,6 +223,9 @@ func (m *CompanyDescription) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsReissueIncomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -423,6 +440,26 @@ func (m *CompanyDescription) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReissueIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReissueIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -654,6 +691,26 @@ func (m *CompanyDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReissueIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReissueIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -166,6 +166,9 @@ func ReissueCredentials(directory, rootPath string, now time.Time) error {
 	if err == nil {
 		_, err = builder.createCredentials()
 	}
+	if err == nil {
+		err = markReissueComplete(directory)
+	}
 	return err
 }
 

@@ -68,30 +68,41 @@ func ScheduleRevocations(
 	if err := builder.saveReplacedChains(chains); err != nil {
 		return nil, err
 	}
-	description.PendingRevocations = nil
+	description.PendingRevocations, description.IsReissueIncomplete = nil, policy == RevokeReplaced
 	if policy == RevokeReplaced {
 		description.PendingRevocations = chains
 	}
 	return unreadablePaths, config.SaveDescription(descriptionPath, description)
 }
 
-// CheckPendingRevocations returns the number of pending revocations in directory. It fails if one of them is the
-// issuer's CA or the first operator in directory, which a failed reissue has not replaced.
+// markReissueComplete lets the pending revocations in directory be published.
+func markReissueComplete(directory string) error {
+	path := filepath.Join(directory, DescriptionFile)
+	description, err := LoadDescription(path)
+	if err != nil || !description.IsReissueIncomplete {
+		return err
+	}
+	description.IsReissueIncomplete = false
+	return config.SaveDescription(path, description)
+}
+
+// CheckReissueComplete fails if the pending revocations of description may name credentials that have no replacement.
+func CheckReissueComplete(description *wire.CompanyDescription) error {
+	if description.IsReissueIncomplete {
+		return fmt.Errorf("%w: a failed reissue has left the credentials in service in pending_revocations; repeat "+
+			"`heptad company reissue`, with --keep-previous --cancel-revocations if nobody else can have those keys",
+			ErrInvalidOptions)
+	}
+	return nil
+}
+
+// CheckPendingRevocations returns the number of pending revocations in directory, or the error of CheckReissueComplete.
 func CheckPendingRevocations(directory string) (pendingCount int, err error) {
 	description, err := LoadDescription(filepath.Join(directory, DescriptionFile))
 	if err != nil {
 		return 0, err
 	}
-	for _, name := range reissuedFiles {
-		path := filepath.Join(directory, name)
-		chain, err := config.LoadFile(path, decodeParsableChain)
-		if err == nil && slices.ContainsFunc(description.PendingRevocations, chain.EqualVT) {
-			return 0, fmt.Errorf("%w: a failed reissue has left %s in pending_revocations; repeat `heptad company "+
-				"reissue`, with --keep-previous --cancel-revocations if nobody else can have that key",
-				ErrInvalidOptions, path)
-		}
-	}
-	return len(description.PendingRevocations), nil
+	return len(description.PendingRevocations), CheckReissueComplete(description)
 }
 
 func decodeParsableChain(encoded []byte) (*wire.CertificateChain, error) {

@@ -51,7 +51,7 @@ func CreateRoot(directory, outputDirectory string, encrypter *keyfile.Encrypter,
 			description.Member.ClientAddress, description.Member.PeerAddress = listed.ClientAddress, listed.PeerAddress
 		}
 	}
-	description.PendingRevocations = nil // They end with the previous root.
+	description.PendingRevocations, description.IsReissueIncomplete = nil, false // They end with the previous root.
 	keys := description.Keys
 	description.Member.RootCertificate, keys.ActiveKey, keys.StandbyKey = builder.root.Certificate.Raw, nil, nil
 	// Only the previous keys open the existing data keys and backups, so no copy of these may replace them.

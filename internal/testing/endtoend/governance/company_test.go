@@ -1,6 +1,7 @@
 package governance_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -119,6 +120,29 @@ func testQuotaAndProtocolVersion(c *cluster) {
 	require.Contains(c.t, c.requireExitStatus(exitUsage, 0, "proposal", "protocol", "99"), "upgrade it first")
 }
 
+// testFailedReissueRevokesNothing publishes a copy of the description as an operator that the reissue does not replace.
+func testFailedReissueRevokesNothing(c *cluster, member int) {
+	t, company, rootPath := c.t, c.Companies[member], c.getPath(member, provisioning.RootFile)
+	unwritablePath := c.getPath(member, provisioning.EnrollmentCertificateFile)
+	require.NoError(t, os.Remove(unwritablePath))
+	require.NoError(t, os.Mkdir(unwritablePath, 0o700))
+	c.requireExitStatus(1, member, "company", "reissue", "--dir", company.Directory, "--root", rootPath)
+	require.NoError(t, os.Remove(unwritablePath))
+
+	directory := t.TempDir()
+	credentialPath, configPath := filepath.Join(directory, "other.pem"), filepath.Join(directory, "client.toml")
+	c.RequireCommand(member, "company", "create-operator", "other", "--root", rootPath, "--output", credentialPath)
+	settings := fmt.Appendf(nil, "trust_file = %q\ncredential_file = %q\nissuer_address = %q\n",
+		company.TrustPath, credentialPath, company.IssuerAddress)
+	require.NoError(t, os.WriteFile(configPath, settings, 0o600))
+	description, err := os.ReadFile(c.getPath(member, provisioning.DescriptionFile))
+	require.NoError(t, err)
+	copyPath := filepath.Join(directory, "copy.json")
+	require.NoError(t, os.WriteFile(copyPath, description, 0o600))
+	output := c.requireExitStatus(exitUsage, member, "company", "publish-keys", copyPath, "--config", configPath)
+	require.Contains(t, output, "a failed reissue")
+}
+
 func testIssuerReplacement(c *cluster) {
 	const member, key = 1, "org2/default/key"
 	t, directory, rootPath := c.t, c.Companies[member].Directory, c.getPath(member, provisioning.RootFile)
@@ -126,6 +150,9 @@ func testIssuerReplacement(c *cluster) {
 	_, err := previousOperator.Grant(endtoend.NewContext(t), "org2/default", client.Grant{Grantee: previousWorkload.GetID(), Permission: client.PermissionRead})
 	require.NoError(t, err)
 	endtoend.PutValue(t, previousOperator, key, []byte("before"))
+	endtoend.RequireValue(t, previousWorkload, key, []byte("before"))
+
+	testFailedReissueRevokesNothing(c, member)
 	endtoend.RequireValue(t, previousWorkload, key, []byte("before"))
 
 	c.RequireCommand(member, "company", "reissue", "--dir", directory, "--root", rootPath)
