@@ -16,7 +16,8 @@ const (
 	// spentTokenRetention is how long a token's record outlives its expiry.
 	spentTokenRetention = 24 * time.Hour
 	maxTokenLifetime    = 31 * 24 * time.Hour
-	// minTokenQuota lets a company with a small storage quota enroll about 40,000 workloads a month.
+	// minTokenQuota lets a company with a small storage quota enroll about 20,000 workloads a month. Each
+	// takes two records.
 	minTokenQuota = 16 << 20
 )
 

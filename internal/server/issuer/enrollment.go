@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxAttemptedTokenCount bounds service.firstKeyDigests.
+// maxAttemptedTokenCount bounds service.firstAttempts.
 const maxAttemptedTokenCount = 1 << 16
 
 var errSpentToken = fmt.Errorf("%w: the enrollment token has already been used", issuerapi.ErrDenied)
@@ -22,6 +23,27 @@ type enrollment struct {
 	tokenID      tokenID
 	workloadName string
 	request      *wire.CertificateRequest
+	// mayBeRepeated reports that the log had the token from an earlier process, of which the store has no record.
+	mayBeRepeated bool
+}
+
+// spendAttempt is what a process binds to a token in the log.
+type spendAttempt struct {
+	keyDigest wire.Digest
+	// nonce is bound to the token's marker. The log's verdict on it tells the first attempt from a later process's.
+	nonce wire.Digest
+}
+
+// buildOperations returns the spend of the token, and that of its marker: another ID with the same expiry.
+func (a spendAttempt) buildOperations(id tokenID) (operations []*wire.Operation) {
+	markerID, digest := id, sha256.Sum256(id[:])
+	copy(markerID[expirySize:], digest[:])
+	for _, spend := range []*wire.SpendToken{
+		{TokenId: id[:], KeyDigest: a.keyDigest[:]}, {TokenId: markerID[:], KeyDigest: a.nonce[:]},
+	} {
+		operations = append(operations, &wire.Operation{Kind: &wire.Operation_SpendToken{SpendToken: spend}})
+	}
+	return operations
 }
 
 func (c *call) createTokens(ctx context.Context, message *wire.CreateTokensCall) ([]*wire.IssuerResult, error) {
@@ -52,6 +74,9 @@ func (c *call) createTokens(ctx context.Context, message *wire.CreateTokensCall)
 	for _, name := range message.WorkloadNames {
 		id, token := c.tokens.createToken(name, c.now.Add(lifetime))
 		if err := c.store.saveTokenCreator(id, name, creator); err != nil {
+			return nil, err
+		}
+		if err := c.store.saveEarliestIssuance(id, name, c.buildWorkloadValidity().NotBefore.Unix()); err != nil {
 			return nil, err
 		}
 		results = append(results, &wire.IssuerResult{Kind: &wire.IssuerResult_Token{Token: token}})
@@ -109,8 +134,8 @@ func (c *call) verifyEnrollment(ctx context.Context, entry *wire.EnrollCall_Entr
 	return id, workloadName, c.checkTokenCreator(ctx, id, workloadName)
 }
 
-// spendTokensInLog returns one error, or nil, for each candidate. The store alone would not do: a snapshot or
-// clone of its disk does not know of later enrollments.
+// spendTokensInLog returns one error, or nil, for each candidate, and sets its mayBeRepeated. The store alone would
+// not do: a snapshot or clone of its disk does not know of later enrollments.
 func (c *call) spendTokensInLog(ctx context.Context, candidates []enrollment) []error {
 	errs := make([]error, len(candidates))
 	var operations []*wire.Operation
@@ -121,23 +146,26 @@ func (c *call) spendTokensInLog(ctx context.Context, candidates []enrollment) []
 			continue
 		}
 		// An earlier attempt's write may execute after its timeout, so a retry with another key repeats that write.
-		keyDigest := wire.Digest(sha256.Sum256(candidate.request.PublicKey))
-		if earlier, isRetry, _ := c.firstKeyDigests.PeekOrAdd(candidate.tokenID, keyDigest); isRetry {
-			keyDigest = earlier
+		attempt := spendAttempt{keyDigest: sha256.Sum256(candidate.request.PublicKey)}
+		rand.Read(attempt.nonce[:])
+		if earlier, isRetry, _ := c.firstAttempts.PeekOrAdd(candidate.tokenID, attempt); isRetry {
+			attempt = earlier
 		}
-		spend := &wire.SpendToken{TokenId: candidate.tokenID[:], KeyDigest: keyDigest[:]}
-		operations, candidateIndexes = append(operations, &wire.Operation{Kind: &wire.Operation_SpendToken{SpendToken: spend}}), append(candidateIndexes, index)
+		operations = append(operations, attempt.buildOperations(candidate.tokenID)...)
+		candidateIndexes = append(candidateIndexes, index)
 	}
 	if len(operations) == 0 {
 		return errs
 	}
 	results, err := c.writeCluster(ctx, operations)
-	for operationIndex, index := range candidateIndexes {
+	for attemptIndex, index := range candidateIndexes {
 		if err != nil {
 			errs[index] = fmt.Errorf("%w: record the enrollment token in the cluster: %w", issuerapi.ErrUnavailable, err)
-		} else if results[operationIndex].Version == 0 {
+		} else if results[2*attemptIndex].Version == 0 {
 			errs[index] = errSpentToken
-			c.firstKeyDigests.Remove(candidates[index].tokenID)
+			c.firstAttempts.Remove(candidates[index].tokenID)
+		} else {
+			candidates[index].mayBeRepeated = results[2*attemptIndex+1].Version == 0
 		}
 	}
 	return errs
@@ -149,8 +177,15 @@ func (c *call) enrollWorkload(candidate enrollment, spendErr error) (*wire.Issue
 		return nil, spendErr
 	}
 	publicKey := candidate.request.PublicKey
-	validity := pki.NewValidity(c.now, c.settings.WorkloadCertificateLifetime.Duration, c.clockSkew)
-	firstIssuedUnix, err := c.store.spendToken(candidate.tokenID, publicKey, validity.NotBefore.Unix())
+	validity := c.buildWorkloadValidity()
+	firstIssuedUnix := validity.NotBefore.Unix()
+	var err error
+	if candidate.mayBeRepeated { // A later time could escape a cutoff that covers the first certificate.
+		firstIssuedUnix, err = c.store.loadEarliestIssuance(candidate.tokenID, candidate.workloadName)
+	}
+	if err == nil {
+		firstIssuedUnix, err = c.store.spendToken(candidate.tokenID, publicKey, firstIssuedUnix)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -160,4 +195,8 @@ func (c *call) enrollWorkload(candidate enrollment, spendErr error) (*wire.Issue
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}
 	return &wire.IssuerResult{Kind: &wire.IssuerResult_Chain{Chain: chain}}, nil
+}
+
+func (c *call) buildWorkloadValidity() pki.Validity {
+	return pki.NewValidity(c.now, c.settings.WorkloadCertificateLifetime.Duration, c.clockSkew)
 }

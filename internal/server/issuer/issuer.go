@@ -83,8 +83,8 @@ type service struct {
 	store   *store
 	tokens  tokenCodec
 	journal *Journal
-	// firstKeyDigests holds what this process first sent to the cluster for each token. No copy of the disk has it.
-	firstKeyDigests *lru.Cache[tokenID, wire.Digest]
+	// firstAttempts holds what this process first sent to the cluster for each token. No copy of the disk has it.
+	firstAttempts *lru.Cache[tokenID, spendAttempt]
 	logins          atomic.Pointer[jwtlogin.Verifier]
 	// recentLogins is keyed by the digest of the encoded chain.
 	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
@@ -233,7 +233,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.redeemedTickets, err = lru.New[issuerapi.TicketID, struct{}](maxRedeemedTicketCount); err != nil {
 		return nil, err
 	}
-	if s.firstKeyDigests, err = lru.New[tokenID, wire.Digest](maxAttemptedTokenCount); err != nil {
+	if s.firstAttempts, err = lru.New[tokenID, spendAttempt](maxAttemptedTokenCount); err != nil {
 		return nil, err
 	}
 	s.queuedRegistrations = make(chan string, maxQueuedRegistrationCount)

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A later first issuance would escape a cutoff of revoke-issued-before between the two enrollments.
@@ -46,7 +45,19 @@ func TestRepeatedEnrollmentKeepsItsFirstIssuanceTimeAfterRollback(t *testing.T) 
 	time.Sleep(time.Second) // The resolution of a certificate's times.
 	second, err := f.caller.Enroll(t.Context(), token, signer)
 	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, `^"\d{10}" is not less than or equal to "\d{10}"`, func(t require.TestingT) {
-		require.LessOrEqual(t, second.Identity.FirstIssuedUnix, first.Identity.FirstIssuedUnix)
-	})
+	require.LessOrEqual(t, second.Identity.FirstIssuedUnix, first.Identity.FirstIssuedUnix)
+	require.InDelta(t, first.Identity.FirstIssuedUnix, second.Identity.FirstIssuedUnix, 60,
+		"expected the token's creation time, which no earlier cutoff covers")
+}
+
+// A cutoff between a token's creation and its first use must not cover the enrollment.
+func TestFirstEnrollmentAfterRestartIsDatedFromItsIssuance(t *testing.T) {
+	f := newFixture(t)
+	token, signer := f.createToken("web", time.Hour), f.generateSigner()
+	f.stopService()
+	f.startService(maxConnectionCount)
+	time.Sleep(time.Second) // The resolution of a certificate's times.
+	first, err := f.caller.Enroll(t.Context(), token, signer)
+	require.NoError(t, err)
+	require.Equal(t, first.Identity.NotBefore.Unix(), first.Identity.FirstIssuedUnix)
 }

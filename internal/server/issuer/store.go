@@ -34,6 +34,7 @@ const (
 	spentTokenPrefix = "spent/"         // Followed by a tokenID. The value is the enrolled public key.
 	spendTimeSuffix  = "/time"          // Follows such a key. The value is the first NotBefore, in big-endian seconds.
 	creatorPrefix    = "creator/"       // See buildCreatorKey. The value is the operator's encoded wire.Subject.
+	createTimeSuffix = "/time"          // Follows such a key. The value is the earliest NotBefore, in big-endian seconds.
 )
 
 // storeSummary is part of every commit, so that the next start can detect lost records.
@@ -150,6 +151,28 @@ func (s *store) saveTokenCreator(id tokenID, workloadName string, encodedSubject
 	return s.setValue(buildCreatorKey(id, workloadName), encodedSubject, 1)
 }
 
+// saveEarliestIssuance records the NotBefore of a certificate that is issued when the token is created.
+func (s *store) saveEarliestIssuance(id tokenID, workloadName string, notBeforeUnix int64) error {
+	key := append(buildCreatorKey(id, workloadName), createTimeSuffix...)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.setValue(key, binary.BigEndian.AppendUint64(nil, uint64(notBeforeUnix)), 1)
+}
+
+// loadEarliestIssuance returns 0 for a token of an earlier release.
+func (s *store) loadEarliestIssuance(id tokenID, workloadName string) (notBeforeUnix int64, err error) {
+	return s.loadTime(append(buildCreatorKey(id, workloadName), createTimeSuffix...))
+}
+
+// loadTime returns 0 for an absent key.
+func (s *store) loadTime(key []byte) (timeUnix int64, err error) {
+	encoded, err := s.getValue(key)
+	if encoded != nil {
+		_, err = binary.Decode(encoded, binary.BigEndian, &timeUnix)
+	}
+	return timeUnix, err
+}
+
 // loadTokenCreator returns nil if the token has no record.
 func (s *store) loadTokenCreator(id tokenID, workloadName string) (encodedSubject []byte, err error) {
 	if encodedSubject, err = s.getValue(buildCreatorKey(id, workloadName)); encodedSubject != nil || err != nil {
@@ -181,11 +204,7 @@ func (s *store) spendToken(id tokenID, publicKey []byte, notBeforeUnix int64) (f
 	case !bytes.Equal(enrolledKey, publicKey):
 		return 0, errSpentToken
 	}
-	encodedTime, err := s.getValue(timeKey)
-	if encodedTime != nil {
-		_, err = binary.Decode(encodedTime, binary.BigEndian, &firstIssuedUnix)
-	}
-	return firstIssuedUnix, err
+	return s.loadTime(timeKey)
 }
 
 // countTokenRecords reads all records from startKey to before endKey. Nil is unbounded.
