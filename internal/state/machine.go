@@ -186,14 +186,15 @@ func (m *Machine) GetEpoch(number uint64) (*membership.Epoch, error) {
 }
 
 // IsRotationRequested reports whether the member's company asked for fresh keys or has revoked a certificate
-// of the present ones, or a revocation waits for them (M7).
+// of the present ones, a revocation waits for them, or the present ones precede a revocation (M7).
 func (m *Machine) IsRotationRequested(member int) (bool, error) {
 	return readLatest(m, func(state *stateView) (bool, error) {
 		members := state.loadMembership().GetMembers()
 		if member >= len(members) {
 			return false, nil // A candidate that has not executed its own addition yet.
 		}
-		return members[member].IsRotationRequested || members[member].HasDeferredRevocation || state.hasRevokedSigningKey(member), nil
+		return members[member].IsRotationRequested || members[member].HasDeferredRevocation ||
+			state.hasRevokedSigningKey(member) || state.hasExposedKeys(member), nil
 	})
 }
 

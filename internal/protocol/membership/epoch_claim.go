@@ -53,6 +53,12 @@ func canFollow(later, earlier *wire.KeyState) bool {
 	return !slices.ContainsFunc(later.KeyPrefixes, isAdded)
 }
 
+// PrecedesRevocation reports whether the key with claim was requested before a revocation of one of member's keys.
+// replaced is the member's entry just before that key's installation. The cause of the revocation may have exposed it.
+func PrecedesRevocation(claim *wire.EpochClaim, member int, replaced *wire.MemberKeys) bool {
+	return member < len(claim.GetMembers()) && !claim.Members[member].EqualVT(buildKeyState(replaced))
+}
+
 // CheckEpochClaim checks that an epoch with this clusterID and these keys satisfies the claim of signer, whose key
 // is in force in it. The check then also passes in each later epoch until that key is retired. A certificate of
 // v0.3.0 or earlier has no claim, and passes.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -84,8 +83,5 @@ func TestPairThatIsInstalledAfterRevocationIsReplacedAfterRestart(t *testing.T) 
 	s.Start(member)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.NoError(t, s.Converge())
-	activeKey := s.ledger.getLatestEpoch().GetActiveKey(member)
-	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) {
-		require.False(t, isLeaked(activeKey))
-	})
+	require.False(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)))
 }
