@@ -10,11 +10,11 @@ import (
 )
 
 // checkEarlierLists refuses a change after which a list before the current one would have a quorum again: of the voters
-// that may not have left it, those that were removed since, and f Byzantine ones (M9). The hand-over (M2) covers only
-// the current list. The removal of a voter that has not left adds nothing to that quorum, so it is never refused.
+// that may not have left it, those that were removed or got a new root since, and f Byzantine ones (M9). The hand-over
+// (M2) covers only the current list. Ending a voter that has not left adds nothing to that quorum, so it is never refused.
 func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epoch, next *membership.MemberList) error {
-	isRemoved := func(member int) bool { return !next.IsVoter(member) }
-	isHarmless := next.GetFaultCount() <= current.GetFaultCount() && !slices.ContainsFunc(current.GetVoters(), isRemoved)
+	isEnded := func(member int) bool { return current.IsVoterEnded(member, next) }
+	isHarmless := next.GetFaultCount() <= current.GetFaultCount() && !slices.ContainsFunc(current.GetVoters(), isEnded)
 	if isHarmless || current.Version == 0 {
 		return nil
 	}

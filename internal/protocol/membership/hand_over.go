@@ -1,6 +1,9 @@
 package membership
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+)
 
 // ComputeRetirementSize returns how many voters of both l and next must have left l so that it has no quorum any more:
 // not even of the voters that missed the change, those that it removes, and the Byzantine members that next tolerates.
@@ -21,13 +24,19 @@ func (l *MemberList) ComputeHandOverSize(next *MemberList) int {
 }
 
 // CountPossibleVoters returns how many voters of l could still vote under it while later is the cluster's list: those
-// in lagging, which have not left l, those that later has removed, and the Byzantine members that later tolerates.
+// in lagging, which have not left l, those that later has ended, and the Byzantine members that later tolerates.
 func (l *MemberList) CountPossibleVoters(lagging []int, later *MemberList) int {
 	count := later.GetFaultCount()
 	for _, member := range l.voters {
-		if slices.Contains(lagging, member) || !later.IsVoter(member) {
+		if slices.Contains(lagging, member) || l.IsVoterEnded(member, later) {
 			count++
 		}
 	}
 	return count
+}
+
+// IsVoterEnded reports whether later has removed a voter of l, or has replaced its root. Whoever has its earlier keys
+// then no longer counts toward f, and can still vote under l.
+func (l *MemberList) IsVoterEnded(member int, later *MemberList) bool {
+	return !later.IsVoter(member) || !bytes.Equal(l.Members[member].RootCertificate, later.Members[member].RootCertificate)
 }

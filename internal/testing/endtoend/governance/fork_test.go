@@ -118,6 +118,11 @@ func TestM9RemovalGivesNoEarlierListItsQuorumBack(t *testing.T) {
 
 	// org5, org6, org7 and two Byzantine members would be five of the first seven.
 	require.Contains(t, c.requireExitStatus(exitConflict, 0, "member", "remove", "org7"), "[org5 org6]")
+	// Whoever has the previous root of org7 would no longer count toward f either.
+	rootDirectory := filepath.Join(t.TempDir(), "root")
+	c.RequireCommand(6, "company", "create-root", "--dir", c.Companies[6].Directory, "--output", rootDirectory)
+	descriptionPath := filepath.Join(rootDirectory, provisioning.DescriptionFile)
+	require.Contains(t, c.requireExitStatus(exitConflict, 0, "member", "replace-root", descriptionPath), "[org5 org6]")
 	c.RequireCommand(0, "member", "remove", "org6")
 
 	// Two rotations prove that org5 has caught up, although it is down again.
