@@ -59,10 +59,11 @@ func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client)
 		}
 		return session, nil
 	}
-	credential, err := LoadCredential(file.CredentialFile)
+	pair, err := config.ResolveKeyPair(ctx, file.CredentialFile)
 	if err != nil {
 		return nil, err
 	}
+	credential := Credential{PrivateKey: pair.PrivateKey, Chain: pair.Chain.GetCertificates()}
 	var session *Session
 	isAssigned := make(chan struct{})
 	defer close(isAssigned)

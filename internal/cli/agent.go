@@ -82,20 +82,29 @@ type agentRunner struct {
 
 func (r *agentRunner) prepareAgent(clientConfig *config.Client, logger *slog.Logger) (reload.RunFunc, error) {
 	run := func(ctx context.Context) error { return r.runAgent(ctx, clientConfig, logger) }
-	return run, checkClientFiles(clientConfig, r.config.TokenPath != "")
+	if err := checkClientFiles(clientConfig, r.config.TokenPath != ""); err != nil {
+		return nil, err
+	}
+	return run, describeAgentError(r.config.CheckFiles())
+}
+
+func describeAgentError(err error) error {
+	switch {
+	case errors.Is(err, client.ErrDenied):
+		return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
+	case errors.Is(err, config.ErrInvalid) || errors.Is(err, fs.ErrNotExist):
+		return newUsageError("%w", err)
+	default:
+		return err
+	}
 }
 
 func (r *agentRunner) runAgent(ctx context.Context, clientConfig *config.Client, logger *slog.Logger) error {
 	r.config.ClientConfig = clientConfig
 	return r.call.runForEachCluster(ctx, clientConfig, func(ctx context.Context) error {
 		server, err := agent.ListenAfter(ctx, r.previous, r.config, logger)
-		switch {
-		case errors.Is(err, client.ErrDenied):
-			return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
-		case errors.Is(err, config.ErrInvalid) || errors.Is(err, fs.ErrNotExist):
-			return newUsageError("%w", err)
-		case err != nil:
-			return err
+		if err != nil {
+			return describeAgentError(err)
 		}
 		r.previous = server
 		r.config.ClientConfig = nil                 // A restore may change the addresses, so the next cluster's agent reads the file.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 )
 
@@ -16,13 +17,14 @@ const filePollInterval = time.Second
 
 // runLongSession is runSession for a command that can outlive its certificate and its cluster ID. The
 // session follows the credential file when another process, such as an external PKI, replaces it. The
-// context of action has no timeout: it ends with ctx, or at a new cluster ID, and action then runs again.
+// context of action has no timeout: it ends with ctx, or at a new cluster ID, and action then runs again. A further
+// call, as the fallback of a reload, starts with the credential that the previous one has used.
 func (i *invocation) runLongSession(ctx context.Context, action sessionAction) error {
 	file, err := config.ResolveClient(ctx, i.configPath)
 	if err != nil {
 		return newConfigError(err)
 	}
-	hasStarted, isFirstCluster := false, true
+	hasStarted, isFirstCluster, keptCredential := false, true, i.acceptedCredential.Load()
 	return i.runForEachCluster(ctx, file, func(ctx context.Context) error {
 		if !isFirstCluster { // A restore may change the addresses in the file.
 			ctx = config.WithLoadedClient(ctx, nil)
@@ -31,10 +33,18 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 		for {
 			// This read precedes the session's, so no replacement is missed. runSession reports a failure.
 			content, _ := config.ReadFile(file.CredentialFile)
+			openContext := ctx
+			if keptCredential != nil {
+				if pair, err := pki.DecodeKeyPair(*keptCredential); err == nil {
+					content, openContext = *keptCredential, config.WithLoadedKeyPair(ctx, &pair)
+				}
+				keptCredential = nil
+			}
 			isOpened := false
-			err := i.runSessionInContext(ctx, func(_ context.Context, session *client.Session, call *invocation) error {
+			err := i.runSessionInContext(openContext, func(_ context.Context, session *client.Session, call *invocation) error {
 				hasStarted, isOpened = true, true
 				if file.JWTFile == "" { // The session itself reads that file at each login.
+					i.acceptedCredential.Store(&content)
 					go i.followCredentialFile(ctx, session, file.CredentialFile, content)
 				} else {
 					i.loginSession = session
@@ -82,6 +92,7 @@ func (i *invocation) followCredentialFile(ctx context.Context, session *client.S
 			err = session.SetCredential(credential)
 		}
 		if err == nil {
+			i.acceptedCredential.Store(&content)
 			fmt.Fprintf(i.command.ErrOrStderr(), "Reloaded the credential in %s\n", path)
 		} else if !bytes.Equal(content, refusedContent) {
 			fmt.Fprintf(i.command.ErrOrStderr(), "The previous credential stays in use: %v\n", err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,6 +35,8 @@ type invocation struct {
 	retriesFirstLogin bool
 	// loginSession is the session of runLongSession if it has a jwt_file, or nil.
 	loginSession *client.Session
+	// acceptedCredential is the last content of the credential file that a session of runLongSession has used.
+	acceptedCredential atomic.Pointer[[]byte]
 }
 
 // sessionAction is the part of a command that talks to the cluster. ctx ends at --timeout.

@@ -30,29 +30,41 @@ Run several rotators with the same file for availability. They coordinate throug
 		Example: "  heptad rotator --config rotator.toml",
 	}
 	command.AddCommand(newRotatorRotateCommand(), newRotatorStatusCommand())
+	isReload := false
 	prepare := func(settings *config.Rotator, logger *slog.Logger) (reload.RunFunc, error) {
-		return prepareRotator(command, settings, logger)
+		defer func() { isReload = true }()
+		return prepareRotator(command, settings, isReload, logger)
 	}
 	return newServerCommand(config.LoadRotator, prepare, command)
 }
 
 // prepareRotator keeps the parsed client configuration, because a refused reload leaves a changed file behind.
-func prepareRotator(command *cobra.Command, settings *config.Rotator, logger *slog.Logger) (reload.RunFunc, error) {
+func prepareRotator(
+	command *cobra.Command, settings *config.Rotator, isReload bool, logger *slog.Logger,
+) (reload.RunFunc, error) {
 	clientConfig, err := config.LoadClient(settings.ClientConfig)
 	if err != nil {
 		return nil, newConfigError(err)
 	}
+	if err := checkClientFiles(clientConfig, true); err != nil {
+		return nil, err
+	}
+	if isReload { // At a first start, the trust file may predate the credential's root.
+		if err := verifyCredentialFile(clientConfig); err != nil {
+			return nil, newConfigError(err)
+		}
+	}
+	call := &invocation{
+		command: command, configPath: settings.ClientConfig, timeout: defaultTimeout, retriesFirstLogin: true,
+	}
 	return func(ctx context.Context) error {
 		// The client configuration may be what has changed.
 		reload.SetHandler(ctx, func(*config.Rotator) error { return reload.ErrRestartRequired })
-		call := &invocation{
-			command: command, configPath: settings.ClientConfig, timeout: defaultTimeout, retriesFirstLogin: true,
-		}
 		return rotator.Serve(settings, logger, func(run func(context.Context, *client.Session) error) error {
 			action := func(ctx context.Context, session *client.Session, _ *invocation) error { return run(ctx, session) }
 			return call.runLongSession(config.WithLoadedClient(ctx, clientConfig), action)
 		})
-	}, checkClientFiles(clientConfig, true)
+	}, nil
 }
 
 // newCredentialsCommand makes command run action on the credentials that its arguments name, or on all.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
 var errClusterChanged = errors.New("the trust file names a new cluster ID")
@@ -19,6 +21,26 @@ func checkClientFiles(file *config.Client, usesCredential bool) error {
 	}
 	if err != nil {
 		return newConfigError(err)
+	}
+	return nil
+}
+
+// verifyCredentialFile checks that the credential file, if any, is a valid client's under a root of the trust file.
+func verifyCredentialFile(file *config.Client) error {
+	if file.JWTFile != "" {
+		return nil
+	}
+	trust, err := config.LoadTrust(file.TrustFile)
+	if err != nil {
+		return err
+	}
+	pair, err := config.LoadKeyPair(file.CredentialFile)
+	if err != nil {
+		return err
+	}
+	_, err = trust.Members.VerifyChainOfAnyStanding(pair.Chain, time.Now(), pki.RoleWorkload, pki.RoleOperator)
+	if err != nil {
+		return fmt.Errorf("%s: %w", file.CredentialFile, err)
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -125,8 +126,8 @@ func Listen(agentConfig Config, logger *slog.Logger) (*Agent, error) {
 // the tokens of previous's token files valid, and does not wait for the login with the configuration's JWT.
 // The end of ctx ends the first agent's wait for that login.
 func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logger *slog.Logger) (*Agent, error) {
-	if err := agentConfig.validate(); err != nil {
-		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
+	if err := agentConfig.CheckFiles(); err != nil {
+		return nil, err
 	}
 	agentConfig.Timeout = cmp.Or(agentConfig.Timeout, DefaultTimeout)
 	agentConfig.SettleTimeout = cmp.Or(agentConfig.SettleTimeout, DefaultSettleTimeout)
@@ -190,6 +191,28 @@ func (c *Config) LoadClientConfig() (*config.Client, error) {
 		return config.LoadHostClient(c.ClientConfigPath)
 	}
 	return config.LoadClient(c.ClientConfigPath)
+}
+
+// CheckFiles loads the TLS files and the token keys, reads CredentialsDirectory and creates TokenDirectory. It takes
+// no port, so it can run beside an agent.
+func (c *Config) CheckFiles() error {
+	if err := c.validate(); err != nil {
+		return fmt.Errorf("%w: %w", config.ErrInvalid, err)
+	}
+	if c.TokenKeyPath != "" {
+		if err := (&batchTokens{keyPath: c.TokenKeyPath}).loadKeys(); err != nil {
+			return err
+		}
+	}
+	if c.CredentialsDirectory != "" {
+		if _, err := os.ReadDir(c.CredentialsDirectory); err != nil {
+			return fmt.Errorf("%w: credentials directory: %w", config.ErrInvalid, err)
+		}
+	}
+	if c.TokenDirectory == "" {
+		return nil
+	}
+	return os.MkdirAll(c.TokenDirectory, config.PrivateDirectoryMode)
 }
 
 func (c *Config) validate() error {

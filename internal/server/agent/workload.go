@@ -57,16 +57,6 @@ type workloadSet struct {
 // loadInitial fails for a mistake in the agent's own configuration, but not in one workload's files.
 // previous may be nil.
 func (s *workloadSet) loadInitial(ctx context.Context, previous *Agent) error {
-	if directory := s.agent.config.CredentialsDirectory; directory != "" {
-		if _, err := os.ReadDir(directory); err != nil {
-			return fmt.Errorf("%w: credentials directory: %w", config.ErrInvalid, err)
-		}
-	}
-	if directory := s.agent.config.TokenDirectory; directory != "" {
-		if err := os.MkdirAll(directory, config.PrivateDirectoryMode); err != nil {
-			return err
-		}
-	}
 	if previous != nil {
 		s.keepPreviousCredentials(previous)
 	}

@@ -8,12 +8,17 @@ import (
 	"log/slog"
 	"os"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// startupPeriod is how long after a restart a server's failure is attributed to its new configuration.
-const startupPeriod = 30 * time.Second
+const (
+	// startupPeriod is how long after a restart a server's failure is attributed to its new configuration.
+	startupPeriod = 30 * time.Second
+	// maxFallbackCount bounds the configurations that a series of quick reloads retains.
+	maxFallbackCount = 8
+)
 
 // ErrRestartRequired is a handler's result for a configuration that the running server cannot apply.
 var ErrRestartRequired = errors.New("the configuration change requires a restart")
@@ -39,7 +44,36 @@ type instance[Config any] struct {
 	run    RunFunc
 }
 
-type handlerKey struct{}
+// startup tells whether one call of a RunFunc has proven its configuration.
+type startup struct {
+	// startTime is nil between DeferStartup and ReportStarted.
+	startTime atomic.Pointer[time.Time]
+}
+
+func (s *startup) isOver() bool {
+	startTime := s.startTime.Load()
+	return startTime != nil && time.Since(*startTime) >= startupPeriod
+}
+
+type (
+	handlerKey struct{}
+	startupKey struct{}
+)
+
+// DeferStartup is for a server that can wait for any time before it has used its whole configuration. The startup
+// period then begins at ReportStarted. ctx is as in SetHandler.
+func DeferStartup(ctx context.Context) {
+	if started, isPresent := ctx.Value(startupKey{}).(*startup); isPresent {
+		started.startTime.Store(nil)
+	}
+}
+
+// ReportStarted begins the startup period that DeferStartup has deferred. A further call does nothing.
+func ReportStarted(ctx context.Context) {
+	if started, isPresent := ctx.Value(startupKey{}).(*startup); isPresent {
+		started.startTime.CompareAndSwap(nil, new(time.Now()))
+	}
+}
 
 // SetHandler makes apply receive the configuration at every reload, even an unchanged one, because the files
 // that it names may have changed. apply returns nil if the configuration is now in effect, ErrRestartRequired,
@@ -51,26 +85,33 @@ func SetHandler[Config any](ctx context.Context, apply func(next Config) error) 
 }
 
 // Serve runs the server with initial, and reloads at each of signals. If the server fails to start with a
-// new configuration, it runs with the previous one again.
+// new configuration, it runs with the previous one again, and so on back to the last that has outlasted its startup.
 func (s Server[Config]) Serve(ctx context.Context, initial Config, signals <-chan os.Signal) error {
 	run, err := s.Prepare(initial, s.Logger)
 	if err != nil {
 		return err
 	}
 	current := &instance[Config]{config: initial, run: run}
-	var fallback *instance[Config]
+	var fallbacks []*instance[Config]
 	for {
-		startTime := time.Now()
-		next, err := s.runUntilRestart(ctx, current, signals)
+		var started startup
+		started.startTime.Store(new(time.Now()))
+		next, err := s.runUntilRestart(context.WithValue(ctx, startupKey{}, &started), current, signals)
+		if started.isOver() {
+			fallbacks = nil
+		}
 		switch {
 		case ctx.Err() != nil:
 			return err
 		case next != nil && err == nil:
 			s.Logger.Info("restarting with the changed configuration")
-			fallback, current = current, next
-		case err != nil && fallback != nil && time.Since(startTime) < startupPeriod:
+			if len(fallbacks) == maxFallbackCount {
+				fallbacks = slices.Delete(fallbacks, 1, 2) // Only the first is known to work.
+			}
+			fallbacks, current = append(fallbacks, current), next
+		case err != nil && len(fallbacks) > 0:
 			s.logRefusal(err)
-			fallback, current = nil, fallback
+			fallbacks, current = fallbacks[:len(fallbacks)-1], fallbacks[len(fallbacks)-1]
 		default:
 			return err
 		}

@@ -3,8 +3,10 @@ package reload_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -13,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/server/reload"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 var errTest = errors.New("test error")
@@ -49,6 +50,10 @@ func (f *fixture) runServer(ctx context.Context, config *string, hasHandler bool
 	f.events = append(f.events, "start "+*config)
 	if *config == "unusable" {
 		return errTest
+	}
+	reload.DeferStartup(ctx)
+	if !strings.HasPrefix(*config, "waiting") {
+		reload.ReportStarted(ctx)
 	}
 	if hasHandler {
 		reload.SetHandler(ctx, func(next string) error {
@@ -118,7 +123,6 @@ func TestFailureLongAfterARestartEndsTheServer(t *testing.T) {
 	})
 }
 
-// Known issue: a second reload makes a configuration the fallback although it has not started serving.
 func TestSecondReloadKeepsLastServingConfigurationAsFallback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isIssuerUp, signals, result := make(chan struct{}), make(chan os.Signal), make(chan error, 1)
@@ -146,6 +150,26 @@ func TestSecondReloadKeepsLastServingConfigurationAsFallback(t *testing.T) {
 		}
 		close(isIssuerUp)
 		synctest.Wait()
-		knownbugtest.ExpectFailure(t, `^Should be empty`, func(t require.TestingT) { require.Empty(t, result) })
+		require.Empty(t, result)
+	})
+}
+
+func TestFallbackOutlastsSuccessorsThatWaitBeforeTheyStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, false)
+		f.reloadEach("second")
+		for index := range 20 {
+			time.Sleep(time.Hour)
+			f.reloadEach(fmt.Sprint("waiting ", index))
+		}
+		for strings.HasPrefix(f.events[len(f.events)-1], "start waiting") {
+			time.Sleep(time.Hour)
+			f.failures <- errTest
+			synctest.Wait()
+			require.Empty(t, f.result)
+		}
+		require.Equal(t, "start second", f.events[len(f.events)-1])
+		f.failures <- errTest
+		require.ErrorIs(t, <-f.result, errTest, "no configuration before one that has served runs again")
 	})
 }

@@ -13,5 +13,8 @@ func Prepare(settings *config.Replica, logger *slog.Logger) (reload.RunFunc, err
 	if _, err := loadReplica(settings, logger); err != nil {
 		return nil, err
 	}
-	return func(ctx context.Context) error { return Run(ctx, settings, logger) }, nil
+	return func(ctx context.Context) error {
+		reload.DeferStartup(ctx) // The replica waits for its issuer before it opens its disk and ports.
+		return Run(ctx, settings, logger)
+	}, nil
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
+	"github.com/rivenmoor/heptad/internal/server/reload"
 	"github.com/rivenmoor/heptad/internal/storage/auditlog"
 	"github.com/rivenmoor/heptad/internal/storage/kvstore"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -228,6 +229,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 		return fmt.Errorf("peer_listen_address: %w", err)
 	}
 	defer peerListener.Close()
+	reload.ReportStarted(ctx)
 	r.monitor.logLimited(slog.LevelInfo, "replica is listening", "company", settings.Company,
 		"client_address", clientListener.Addr().String(), "peer_address", peerListener.Addr().String())
 

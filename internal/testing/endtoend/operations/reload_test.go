@@ -16,7 +16,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // sendHangup waits until the process has logged expectedMessages in this order.
@@ -104,19 +103,12 @@ command = ["true"]
 usernames = ["a", "b"]
 period = "24h"
 `)
-		log, err := os.Create(filepath.Join(directory, "rotator.log"))
-		require.NoError(t, err)
-		defer log.Close()
-		rotator := exec.CommandContext(t.Context(), "heptad", "rotator", "--config", configPath)
-		rotator.Stderr = log
-		require.NoError(t, rotator.Start())
-		t.Cleanup(func() { _ = rotator.Wait() }) // The context has killed it.
-		waitForLog(t, log.Name(), 0, "rotator is running")
+		processID, logPath := startServer(t, "rotator is running", "rotator", "--config", configPath)
 
 		selectCredential(filepath.Join(directory, "missing.pem"))
-		sendHangup(t, rotator.Process.Pid, log.Name(), "cannot reload", "missing.pem")
+		sendHangup(t, processID, logPath, "cannot reload", "missing.pem")
 		selectCredential(cluster.Companies[1].OperatorPath) // Only the cluster refuses this one.
-		sendHangup(t, rotator.Process.Pid, log.Name(), "restarting", "cannot reload", "rotator is running")
+		sendHangup(t, processID, logPath, "restarting", "cannot reload", "rotator is running")
 
 		credentialPath := filepath.Join(directory, "credential.pem")
 		installCredential := func(sourcePath string) {
@@ -126,20 +118,60 @@ period = "24h"
 		}
 		installCredential(company.OperatorPath)
 		selectCredential(credentialPath)
-		sendHangup(t, rotator.Process.Pid, log.Name(), "restarting", "rotator is running")
+		sendHangup(t, processID, logPath, "restarting", "rotator is running")
+		installCredential(cluster.Companies[1].OperatorPath) // The fallback must not load this one.
+		sendHangup(t, processID, logPath, "restarting", "cannot reload", "rotator is running")
 		installCredential(filepath.Join(company.Directory, provisioning.EnrollmentFile))
-		testReloadWithInvalidLoadedFileStopsNoServer(t, rotator.Process.Pid, log.Name())
+		testReloadWithInvalidLoadedFileStopsNoServer(t, processID, logPath)
 	})
+	t.Run("agent", func(t *testing.T) { testAgentReloadWithInvalidFiles(t, company) })
 }
 
-// Known issue: the server is stopped, and both its successor and its fallback then load the invalid file.
 func testReloadWithInvalidLoadedFileStopsNoServer(t *testing.T, processID int, logPath string) {
 	previousLog, err := os.ReadFile(logPath)
 	require.NoError(t, err)
 	sendHangup(t, processID, logPath, "cannot reload")
 	log, err := os.ReadFile(logPath)
 	require.NoError(t, err)
-	knownbugtest.ExpectFailure(t, `cannot reload.* should not contain "restarting"`, func(t require.TestingT) {
-		require.NotContains(t, string(log[len(previousLog):]), "restarting")
-	})
+	require.NotContains(t, string(log[len(previousLog):]), "restarting")
+}
+
+// startServer runs heptad until t ends, and returns once it has logged readyMessage.
+func startServer(t *testing.T, readyMessage string, arguments ...string) (processID int, logPath string) {
+	log, err := os.Create(filepath.Join(t.TempDir(), "server.log"))
+	require.NoError(t, err)
+	defer log.Close()
+	server := exec.CommandContext(t.Context(), "heptad", arguments...)
+	server.Stderr = log
+	require.NoError(t, server.Start())
+	t.Cleanup(func() { _ = server.Wait() }) // The context has killed it.
+	waitForLog(t, log.Name(), 0, readyMessage)
+	return server.Process.Pid, log.Name()
+}
+
+func testAgentReloadWithInvalidFiles(t *testing.T, company *devcluster.Company) {
+	directory := t.TempDir()
+	writeFile := func(name string, content []byte) string {
+		path := filepath.Join(directory, name)
+		require.NoError(t, config.WriteFile(path, content, config.PrivateFileMode))
+		return path
+	}
+	credential, err := os.ReadFile(company.OperatorPath)
+	require.NoError(t, err)
+	validFiles := map[string][]byte{"tls.pem": credential, "token.keys": []byte(strings.Repeat("k", 32))}
+	tlsPath, workloadsPath := writeFile("tls.pem", credential), t.TempDir()
+	settings := fmt.Appendf(nil, "trust_file = %q\nissuer_address = %q\n", company.TrustPath, company.IssuerAddress)
+	processID, logPath := startServer(t, "agent is listening", "agent", "--config", writeFile("client.toml", settings),
+		"--listen", "127.0.0.1:0", "--tls-cert", tlsPath, "--tls-key", tlsPath, "--credentials-dir", workloadsPath,
+		"--token-key-file", writeFile("token.keys", validFiles["token.keys"]))
+	writeFile("client.toml", append(settings, "[dial_addresses]\norg7 = '127.0.0.1:1'\n"...))
+	for name, content := range validFiles {
+		writeFile(name, []byte("invalid"))
+		testReloadWithInvalidLoadedFileStopsNoServer(t, processID, logPath)
+		writeFile(name, content)
+	}
+	require.NoError(t, os.Remove(workloadsPath))
+	testReloadWithInvalidLoadedFileStopsNoServer(t, processID, logPath)
+	require.NoError(t, os.Mkdir(workloadsPath, config.PrivateDirectoryMode))
+	sendHangup(t, processID, logPath, "restarting", "agent is listening")
 }
