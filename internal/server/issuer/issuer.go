@@ -85,7 +85,7 @@ type service struct {
 	journal *Journal
 	// firstAttempts holds what this process first sent to the cluster for each token. No copy of the disk has it.
 	firstAttempts *lru.Cache[tokenID, spendAttempt]
-	logins          atomic.Pointer[jwtlogin.Verifier]
+	logins        atomic.Pointer[jwtlogin.Verifier]
 	// recentLogins is keyed by the digest of the encoded chain.
 	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
 	// registeredIDs also holds those in queuedRegistrations.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
 )
 
 // A later first issuance would escape a cutoff of revoke-issued-before between the two enrollments.
