@@ -5,9 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/metrics"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/rivenmoor/heptad/internal/config"
 )
 
 // diskBlockBytes is the unit of st_blocks and of /proc/diskstats.
@@ -19,18 +22,38 @@ type Resources struct {
 	MemoryBytes         int64 `json:"memory_bytes"`
 	DiskBytes           int64 `json:"disk_bytes"`
 	FileDescriptorCount int   `json:"file_descriptor_count"`
+	// AuditDiskBytes and AuditFileDescriptorCount are the parts of those two that belong to the audit logs.
+	AuditDiskBytes           int64 `json:"audit_disk_bytes"`
+	AuditFileDescriptorCount int   `json:"audit_file_descriptor_count"`
 }
 
 // SampleResources measures a process and, unless it is empty, dataDirectory.
 func SampleResources(pid int, dataDirectory string) (resources Resources) {
+	var openPaths []string
 	if process, err := procfs.NewProc(pid); err == nil {
 		if stat, err := process.Stat(); err == nil {
 			resources.MemoryBytes = int64(stat.ResidentMemory())
 		}
-		resources.FileDescriptorCount, _ = process.FileDescriptorsLen()
+		if dataDirectory == "" {
+			resources.FileDescriptorCount, _ = process.FileDescriptorsLen()
+		} else {
+			openPaths, _ = process.FileDescriptorTargets()
+			resources.FileDescriptorCount = len(openPaths)
+		}
 	}
-	if dataDirectory != "" {
-		resources.DiskBytes = measureDirectory(dataDirectory)
+	if dataDirectory == "" {
+		return resources
+	}
+	auditDirectory := (&config.Replica{DataDirectory: dataDirectory}).GetAuditDirectory()
+	resources.DiskBytes, resources.AuditDiskBytes = measureDirectory(dataDirectory), measureDirectory(auditDirectory)
+	// The kernel names an open file by its absolute path without symbolic links.
+	absolutePath, _ := filepath.Abs(auditDirectory)
+	if resolvedPath, err := filepath.EvalSymlinks(absolutePath); err == nil {
+		for _, path := range openPaths {
+			if strings.HasPrefix(path, resolvedPath+"/") {
+				resources.AuditFileDescriptorCount++
+			}
+		}
 	}
 	return resources
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/testing/harness/monitor"
 )
 
@@ -13,6 +14,13 @@ import (
 const (
 	maxResourceGrowth = 0.05
 	maxLatencyGrowth  = 0.2
+)
+
+const (
+	// erasurePassSeconds is the period in which a replica's store reclaims its dead bytes.
+	erasurePassSeconds = 20 * 60
+	// auditBudgetMiB is the default budgets of both audit logs, with 5% for partly used blocks.
+	auditBudgetMiB = 2 * 1024 * (1 + maxResourceGrowth)
 )
 
 // ResourceSample is what the processes held at one time.
@@ -31,13 +39,25 @@ func (s ResourceSample) GetReplicaMaximum() (highest monitor.Resources) {
 	return highest
 }
 
-// Trend compares the medians of one measure in the two halves of the last third of a run. A median is
-// nil if it has no sample or falls on failed requests.
+// selectMaximum returns a function that finds the highest value of a measure among a sample's replicas.
+func selectMaximum(getValue func(monitor.Resources) float64) func(ResourceSample) float64 {
+	return func(sample ResourceSample) (highest float64) {
+		for _, replica := range sample.Replicas {
+			highest = max(highest, getValue(replica))
+		}
+		return highest
+	}
+}
+
+// Trend compares the medians of one measure in the last two windows of a run. A median is nil if the run is too short
+// for the windows, or if it falls on failed requests.
 type Trend struct {
 	Measure string   `json:"measure"`
 	Earlier *float64 `json:"earlier"`
 	Later   *float64 `json:"later"`
-	IsFlat  bool     `json:"is_flat"`
+	// Budget is nil unless the measure may grow up to it. Such a measure is flat if no sample exceeds it.
+	Budget *float64 `json:"budget,omitempty"`
+	IsFlat bool     `json:"is_flat"`
 }
 
 // Flatness is the verdict of a soak.
@@ -53,15 +73,18 @@ func ConvertToMiB(byteCount int64) float64 { return float64(byteCount) / (1 << 2
 func (r *Report) AddFlatness() {
 	r.Flatness = &Flatness{IsFlat: true}
 	addResource := func(measure string, getValue func(ResourceSample) float64) {
-		r.Flatness.addTrend(computeTrend(measure, r.Resources, getValue, maxResourceGrowth))
+		r.Flatness.addTrend(computeTrend(measure, r.Resources, len(r.Resources)/6, getValue, maxResourceGrowth))
 	}
 	addResource("replica_memory_mib", func(s ResourceSample) float64 { return ConvertToMiB(s.GetReplicaMaximum().MemoryBytes) })
-	addResource("replica_disk_mib", func(s ResourceSample) float64 { return ConvertToMiB(s.GetReplicaMaximum().DiskBytes) })
-	addResource("replica_file_descriptors", func(s ResourceSample) float64 { return float64(s.GetReplicaMaximum().FileDescriptorCount) })
+	r.addDiskTrend()
+	addResource("replica_file_descriptors", selectMaximum(func(replica monitor.Resources) float64 {
+		return float64(replica.FileDescriptorCount - replica.AuditFileDescriptorCount)
+	}))
+	r.addAuditTrends()
 	addResource("generator_heap_mib", func(s ResourceSample) float64 { return ConvertToMiB(s.Generator.MemoryBytes) })
 	addResource("generator_file_descriptors", func(s ResourceSample) float64 { return float64(s.Generator.FileDescriptorCount) })
 	addLatency := func(measure string, getPercentile func(Second) *float64) {
-		r.Flatness.addTrend(computeTrend(measure, r.Timeline, func(second Second) float64 {
+		r.Flatness.addTrend(computeTrend(measure, r.Timeline, len(r.Timeline)/6, func(second Second) float64 {
 			if milliseconds := getPercentile(second); milliseconds != nil {
 				return *milliseconds
 			}
@@ -74,12 +97,54 @@ func (r *Report) AddFlatness() {
 	addLatency("write_p99_ms", func(s Second) *float64 { return s.Write.P99Ms })
 }
 
+// addDiskTrend compares whole erasure passes, because dead bytes accumulate during each.
+func (r *Report) addDiskTrend() {
+	windowLength := 0
+	if count := len(r.Resources); count > 1 {
+		duration := r.Resources[count-1].Second - r.Resources[0].Second
+		windowSeconds := max(1, math.Round(duration/6/erasurePassSeconds)) * erasurePassSeconds
+		windowLength = int(math.Round(windowSeconds / duration * float64(count-1)))
+	}
+	getValue := selectMaximum(func(replica monitor.Resources) float64 {
+		return ConvertToMiB(replica.DiskBytes - replica.AuditDiskBytes)
+	})
+	r.Flatness.addTrend(computeTrend("replica_disk_mib", r.Resources, windowLength, getValue, maxResourceGrowth))
+}
+
+// addAuditTrends checks the audit logs, which grow until their budgets, and keep one file open per stream.
+func (r *Report) addAuditTrends() {
+	if len(r.Resources) == 0 {
+		return
+	}
+	addBudget := func(measure string, budget float64, getValue func(monitor.Resources) float64) {
+		getMaximum := selectMaximum(getValue)
+		trend := computeTrend(measure, r.Resources, len(r.Resources)/6, getMaximum, 0)
+		trend.Budget = &budget
+		trend.IsFlat = !slices.ContainsFunc(r.Resources, func(s ResourceSample) bool { return getMaximum(s) > budget })
+		r.Flatness.addTrend(trend)
+	}
+	addBudget("audit_disk_mib", auditBudgetMiB, func(replica monitor.Resources) float64 {
+		return ConvertToMiB(replica.AuditDiskBytes)
+	})
+	streamCount := len(r.Resources[0].Replicas) * (audit.MaxStreamCount + 1) // The change log has one per company.
+	addBudget("audit_file_descriptors", float64(streamCount), func(replica monitor.Resources) float64 {
+		return float64(replica.AuditFileDescriptorCount)
+	})
+}
+
 func (f *Flatness) addTrend(trend Trend) {
 	f.Trends, f.IsFlat = append(f.Trends, trend), f.IsFlat && trend.IsFlat
 }
 
 // computeTrend takes samples at equal intervals. Medians ignore faults and the cycles of garbage collection.
-func computeTrend[Sample any](measure string, samples []Sample, getValue func(Sample) float64, maxGrowth float64) Trend {
+// The samples of at least one window must precede the two that are compared.
+func computeTrend[Sample any](
+	measure string, samples []Sample, windowLength int, getValue func(Sample) float64, maxGrowth float64,
+) Trend {
+	trend, count := Trend{Measure: measure}, len(samples)
+	if count < 3*windowLength {
+		return trend
+	}
 	computeMedian := func(part []Sample) *float64 {
 		var values []float64
 		for _, sample := range part {
@@ -90,8 +155,8 @@ func computeTrend[Sample any](measure string, samples []Sample, getValue func(Sa
 		}
 		return &values[len(values)/2]
 	}
-	count := len(samples)
-	trend := Trend{Measure: measure, Earlier: computeMedian(samples[count*4/6 : count*5/6]), Later: computeMedian(samples[count*5/6:])}
+	trend.Earlier = computeMedian(samples[count-2*windowLength : count-windowLength])
+	trend.Later = computeMedian(samples[count-windowLength:])
 	trend.IsFlat = trend.Earlier != nil && trend.Later != nil && *trend.Later <= *trend.Earlier*(1+maxGrowth)
 	return trend
 }
@@ -105,8 +170,9 @@ func (r *Report) writeResources(output io.Writer) {
 	if r.Flatness == nil {
 		return
 	}
-	fmt.Fprintf(output, "flat in the last third: %t\n", r.Flatness.IsFlat)
+	fmt.Fprintf(output, "flat: %t\n", r.Flatness.IsFlat)
 	for _, trend := range r.Flatness.Trends {
-		fmt.Fprintf(output, "  %-26s %9s %9s  flat: %t\n", trend.Measure, formatNumber(trend.Earlier), formatNumber(trend.Later), trend.IsFlat)
+		fmt.Fprintf(output, "  %-26s %9s %9s  budget: %9s  flat: %t\n",
+			trend.Measure, formatNumber(trend.Earlier), formatNumber(trend.Later), formatNumber(trend.Budget), trend.IsFlat)
 	}
 }

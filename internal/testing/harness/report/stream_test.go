@@ -51,11 +51,56 @@ func TestFlatnessIgnoresEarlyGrowthAndSpikes(t *testing.T) {
 		if second == 55 {
 			resources.FileDescriptorCount, latency.P99Ms = 1000, nil
 		}
-		built.Resources = append(built.Resources, ResourceSample{Replicas: []monitor.Resources{{}, resources}})
+		sample := ResourceSample{Second: float64(120 * second), Replicas: []monitor.Resources{{}, resources}}
+		built.Resources = append(built.Resources, sample)
 		built.Timeline = append(built.Timeline, Second{Classes: Classes{Read: latency, Write: latency}})
 	}
 	built.AddFlatness()
 	require.False(t, built.Flatness.IsFlat)
 	require.Equal(t, []Trend{{Measure: "replica_disk_mib", Earlier: new(45.0), Later: new(55.0)}},
 		slices.DeleteFunc(built.Flatness.Trends, func(trend Trend) bool { return trend.IsFlat }))
+}
+
+// listGrowingMeasures samples one replica once a minute.
+func listGrowingMeasures(minuteCount int, getResources func(minute int) monitor.Resources) (measures []string) {
+	built, latency := &Report{}, Latency{P50Ms: new(1.0), P99Ms: new(2.0)}
+	for minute := range minuteCount + 1 {
+		sample := ResourceSample{Second: float64(60 * minute), Replicas: []monitor.Resources{getResources(minute)}}
+		built.Resources = append(built.Resources, sample)
+		built.Timeline = append(built.Timeline, Second{Classes: Classes{Read: latency, Write: latency}})
+	}
+	built.AddFlatness()
+	for _, trend := range built.Flatness.Trends {
+		if !trend.IsFlat {
+			measures = append(measures, trend.Measure)
+		}
+	}
+	return measures
+}
+
+func TestFlatnessTellsLeakFromGrowthTowardBudget(t *testing.T) {
+	// The rates are per minute. The state loses its dead bytes every 20 minutes.
+	type rates struct{ stateMiB, socketCount, auditMiB, auditFileCount int }
+	for name, test := range map[string]struct {
+		minuteCount      int
+		growth           rates
+		expectedMeasures []string
+	}{
+		"audit logs below their budgets": {60, rates{auditMiB: 6, auditFileCount: 1}, nil},
+		"the same in 90 minutes":         {90, rates{auditMiB: 6}, nil},
+		"fewer than three passes":        {50, rates{}, []string{"replica_disk_mib"}},
+		"leak in the state":              {60, rates{stateMiB: 1, auditMiB: 6}, []string{"replica_disk_mib"}},
+		"leak of sockets":                {60, rates{socketCount: 1}, []string{"replica_file_descriptors"}},
+		"audit logs above their budgets": {60, rates{auditMiB: 40}, []string{"audit_disk_mib"}},
+		"leak of audit files":            {60, rates{auditFileCount: 2}, []string{"audit_file_descriptors"}},
+	} {
+		require.Equal(t, test.expectedMeasures, listGrowingMeasures(test.minuteCount, func(minute int) monitor.Resources {
+			auditBytes, auditFileCount := int64(minute*test.growth.auditMiB)<<20, minute*test.growth.auditFileCount
+			return monitor.Resources{
+				DiskBytes:           int64(50+5*(minute%20)+minute*test.growth.stateMiB)<<20 + auditBytes,
+				FileDescriptorCount: 60 + minute*test.growth.socketCount + auditFileCount,
+				AuditDiskBytes:      auditBytes, AuditFileDescriptorCount: auditFileCount,
+			}
+		}), name)
+	}
 }
