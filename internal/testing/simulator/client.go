@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/router"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -317,14 +318,28 @@ func (s *Simulation) finishRead(read *Read) {
 }
 
 // checkClientError requires that liars cannot fail an operation (W5, R8). Correct replicas refuse the operator of a
-// company that is not a member, and may refuse anyone during a clock step.
+// company that is not a member, and one whose clock is stepped may refuse anyone.
 func (s *Simulation) checkClientError(sender *client, name string, startTime time.Time, err error) {
-	overlapsClockStep := slices.ContainsFunc(s.companies, func(owner *company) bool {
-		return owner.wallStep != 0 || !owner.lastStepTime.Before(startTime)
+	isExcused := slices.ContainsFunc(s.ledger.epochs, func(epoch *membership.Epoch) bool {
+		return s.canClockStepsCauseRefusal(epoch.MemberList, startTime)
 	})
-	if slices.Contains(s.clients, sender) && !overlapsClockStep {
+	if slices.Contains(s.clients, sender) && !isExcused {
 		s.failf(RuleLiveness, "%s ended with an error: %v", name, err)
 	}
+}
+
+// canClockStepsCauseRefusal reports whether the voters whose clocks were wrong since startTime are, together with the
+// Byzantine ones, more than f.
+func (s *Simulation) canClockStepsCauseRefusal(members *membership.MemberList, startTime time.Time) bool {
+	steppedCount, byzantineCount := 0, 0
+	for _, member := range members.GetVoters() {
+		if owner := s.companies[member]; owner.machine.isByzantine {
+			byzantineCount++
+		} else if owner.wallStep != 0 || !owner.lastStepTime.Before(startTime) {
+			steppedCount++
+		}
+	}
+	return steppedCount > 0 && steppedCount+byzantineCount > members.GetFaultCount()
 }
 
 // checkMemberCounters requires that a host has named no correct member as a liar.

@@ -42,13 +42,36 @@ func (s *Simulation) isInterimKeyRetired(epoch *membership.Epoch, member int) bo
 	return epoch.Number < s.startedEpoch && !bytes.Equal(epoch.GetAwaitedKey(member).GetBarrierDigest(), current)
 }
 
-// recognizesStolenKey reports whether a process takes a retired key for its own: one on its disk, or any interim key.
-func (s *Simulation) recognizesStolenKey(p *process) bool {
-	isRetired := func(key node.SigningKey) bool { return s.isRetired(p.member, key.Signer.GetPublicKey()) }
-	hasRetiredInterimKey := func(epoch *membership.Epoch) bool {
-		return len(s.listInterimKeys(epoch, p.member)) > 0 && s.isInterimKeyRetired(epoch, p.member)
+// isStolen reports whether the adversary has a member's key. For interim keys, keyID is their barrier's digest.
+func (s *Simulation) isStolen(member int, keyID []byte) bool {
+	return s.isRetired(member, keyID) || slices.ContainsFunc(s.ledger.epochs, func(epoch *membership.Epoch) bool {
+		isOfEpoch := bytes.Equal(epoch.GetAwaitedKey(member).GetBarrierDigest(), keyID)
+		return isOfEpoch && len(s.listInterimKeys(epoch, member)) > 0 && s.isInterimKeyRetired(epoch, member)
+	})
+}
+
+// checkDistrustedKeys requires that each key that a correct replica starts to distrust in effects was stolen (C3).
+func (s *Simulation) checkDistrustedKeys(p *process, effects *node.Effects) {
+	isDistrust := func(notice node.Notice) bool { return notice.Kind == node.NoticeKeyDistrusted }
+	noticeIndex := slices.IndexFunc(effects.Notices, isDistrust)
+	if noticeIndex < 0 || p.isByzantine || s.isFaulty(p.company) {
+		return
 	}
-	return slices.ContainsFunc(p.disk.keys, isRetired) || slices.ContainsFunc(s.ledger.epochs, hasRetiredInterimKey)
+	var previousIDs [][]byte
+	for _, record := range p.disk.records {
+		if state := record.GetReplicaState(); state != nil {
+			previousIDs = state.DistrustedKeys
+		}
+	}
+	for _, record := range effects.Records {
+		for _, keyID := range record.GetReplicaState().GetDistrustedKeys() {
+			isSameID := func(other []byte) bool { return bytes.Equal(other, keyID) }
+			if !slices.ContainsFunc(previousIDs, isSameID) && !s.isStolen(p.member, keyID) {
+				s.failf(RuleReplicaFailure, "%s distrusts a key that was neither stolen nor rolled back: %s",
+					p.name, effects.Notices[noticeIndex].Detail)
+			}
+		}
+	}
 }
 
 // isSignedByVotingKey consults the issuers' own records, so that it shares no defect with the product's verifier.

@@ -176,6 +176,7 @@ func (p *process) flushEffects() {
 	for _, notice := range effects.Notices {
 		s.recordNotice(p, notice)
 	}
+	s.checkDistrustedKeys(p, &effects)
 	if mustReopen, mustVerifyState := node.MustReopen(effects.Failure); mustReopen {
 		s.reopenMachine(p.machine, mustVerifyState)
 		return

@@ -152,3 +152,26 @@ func TestKeysOfAbandonedRecoveryAreErased(t *testing.T) {
 	require.NoError(t, s.RunFor(100*time.Millisecond))
 	require.Len(t, s.machines[3].disk.keys, 2)
 }
+
+func TestReplacingReplicaAnswersNoReadFromEarlierState(t *testing.T) {
+	s, runDuringReplacement := prepareReplacement(t, 4)
+	requireSavedPut(t, s, 1)
+	require.NoError(t, s.RunFor(50*time.Millisecond))
+	replacing := s.machines[4].process.node
+	readLatest := func() (*wire.ReadAnswer, error) {
+		return replacing.Read(s.clients[0].keys[0].Identity, buildGet(1), mvcc.Latest, true)
+	}
+	expected, err := readLatest()
+	require.NoError(t, err)
+	hasExpectedAnswer := func() bool {
+		answer, err := readLatest()
+		if err == nil {
+			require.GreaterOrEqual(t, answer.ExecutedSequence, expected.ExecutedSequence)
+			require.Equal(t, expected.Result, answer.Result)
+		}
+		return err == nil
+	}
+	runDuringReplacement(func() { require.False(t, hasExpectedAnswer()) })
+	waitUntil(t, s, hasExpectedAnswer)
+	requireRepairWithoutRecovery(t, s)
+}

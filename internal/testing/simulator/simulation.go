@@ -227,10 +227,6 @@ func (s *Simulation) recordNotice(reporter *process, notice node.Notice) {
 			s.failf(RuleReplicaFailure, "%s entered recovery with an intact disk: %s", reporter.name, notice.Detail)
 		}
 		s.triggerFault(reporter.machine)
-	case node.NoticeKeyDistrusted:
-		if !s.isFaulty(reporter.company) && !s.recognizesStolenKey(reporter) {
-			s.failf(RuleReplicaFailure, "%s distrusts a key that was neither stolen nor rolled back: %s", reporter.name, notice.Detail)
-		}
 	case node.NoticeRecoveryFinished:
 		s.statistics.RecoveryCount++
 		s.triggerFault(reporter.machine)
