@@ -146,6 +146,13 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 			faults:        formatModeFault("byzantine", "[1, 2]", "forge_catch_up") + `, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
 			expectedRules: []string{"notice.snapshot_installed"}, randomDetail: "forged_snapshot_parts", dependentRule: "rejected.C2",
 		},
+		"forged snapshot of the primary": {
+			duration: "3s", valueBytes: 64 << 10, settings: `"checkpoint_interval_blocks": 16, "retained_log_bytes": 1,`,
+			faults: formatModeFault("byzantine", "[0, 1]", "forge_catch_up") +
+				`, {"at": "200ms", "action": "wipe", "target": 3, "duration": "500ms"}`,
+			expectedRules: []string{"notice.snapshot_installed"},
+			randomDetail:  "forged_snapshot_parts", dependentRule: "rejected.C2",
+		},
 		"deny_writes": {
 			faults:        formatModeFault("byzantine", "2", "deny_writes") + `, {"at": "1s", "action": "restart", "target": "primary"}`,
 			expectedRules: []string{"client.outvoted_read"}, expectedDetails: []string{"false_read_answers", "forged_statuses"},

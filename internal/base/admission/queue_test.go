@@ -10,19 +10,37 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
+
+const overloadServiceTime, overloadDuration = 10 * time.Millisecond, 20 * time.Second
+
+// fullCompletionCount is the capacity of one slot during the overload.
+const fullCompletionCount = int64(overloadDuration / overloadServiceTime)
 
 func TestThroughputIsKeptAtFourTimesTheCapacity(t *testing.T) {
 	for _, sourceCount := range []int{1, 50, 1 << 20} {
-		requireFullThroughput(t, sourceCount)
+		const expectedCount = fullCompletionCount * 7 / 8
+		require.GreaterOrEqual(t, countOverloadCompletions(t, sourceCount), expectedCount, "source_count=%d", sourceCount)
 	}
 }
 
-func requireFullThroughput(t *testing.T, sourceCount int) {
-	const serviceTime, timeout, duration = 10 * time.Millisecond, 2 * time.Second, 20 * time.Second
+// The oldest waiter's turn is wasted on work that is about to time out.
+func TestFullThroughputIsKeptAtFourTimesTheCapacity(t *testing.T) {
+	for _, sourceCount := range []int{1, 50, 1 << 20} {
+		completedCount := countOverloadCompletions(t, sourceCount)
+		knownbugtest.ExpectFailure(t, `is not greater than or equal to "2000"`, func(t require.TestingT) {
+			require.GreaterOrEqual(t, completedCount, fullCompletionCount, "source_count=%d", sourceCount)
+		})
+	}
+}
+
+func countOverloadCompletions(t *testing.T, sourceCount int) int64 {
+	const serviceTime, timeout, duration = overloadServiceTime, 2 * time.Second, overloadDuration
+	var completedCount atomic.Int64
 	synctest.Test(t, func(t *testing.T) {
 		queue := NewQueue[int](1)
-		var completedCount atomic.Int64
 		var callers sync.WaitGroup
 		for index := range int(4 * duration / serviceTime) {
 			callers.Go(func() {
@@ -40,11 +58,10 @@ func requireFullThroughput(t *testing.T, sourceCount int) {
 			time.Sleep(serviceTime / 4)
 		}
 		callers.Wait()
-		const expectedCount = int64(duration/serviceTime) * (oldestTurnPeriod - 1) / oldestTurnPeriod
-		require.GreaterOrEqual(t, completedCount.Load(), expectedCount, "source_count=%d", sourceCount)
 		require.Equal(t, 1, queue.CountFreeSlots())
 		require.Empty(t, queue.flows)
 	})
+	return completedCount.Load()
 }
 
 func TestSourcesTakeTurnsAfterContinuingWork(t *testing.T) {

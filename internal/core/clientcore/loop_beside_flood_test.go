@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestL2LoopIsNotRefusedBesideFloodThatFillsFrames(t *testing.T) {
@@ -38,9 +37,10 @@ func TestL2LoopIsNotRefusedBesideFloodThatFillsFrames(t *testing.T) {
 				for range loop.callerCount {
 					f.scheduleEvent(loop.startDelay, startNextCall)
 				}
-				flood := f.startRepeatedly(int(3*time.Second/floodInterval), floodInterval, func() *request { return start(f.session) })
+				startFloodRequest := func() *request { return start(f.session) }
+				flood := f.startRepeatedly(int(4*time.Second/floodInterval), floodInterval, startFloodRequest)
 				isFlooding = false
-				decided := flood[:len(flood)/3] // A refusal takes 2 s.
+				decided := flood[:len(flood)/2] // A refusal takes 2 s.
 				require.Less(t, len(listAdmitted(t, decided)), len(decided)*3/4, "expected an overload")
 				f.requireSuccess(calls...)
 				require.Greater(t, len(calls), 2*loop.callerCount)
@@ -108,7 +108,7 @@ func TestL2LastingFloodWithoutDeadlinesKeepsBoundedBacklog(t *testing.T) {
 		f.runFor(slowFrameDelay)
 	}
 	// A read is deferred once it has missed a frame, so the last two batches are not.
-	require.InDelta(t, maxDeferredCount+2*readsPerFrame, peakCount, wire.MaxFrameLength)
+	require.Equal(t, maxDeferredCount+2*readsPerFrame, peakCount)
 }
 
 func TestL2LastingFloodOfLargeWritesKeepsBoundedBacklog(t *testing.T) {

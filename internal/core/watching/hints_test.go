@@ -1,6 +1,7 @@
 package watching
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,16 +9,21 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 const roundsPerSecond = int(time.Second / RoundInterval)
 
 func startWatchingHosts(t *testing.T, hostCount int) (*fixture, []*testHost) {
+	return startWatchingHostsForRounds(t, hostCount, 2*roundsPerSecond)
+}
+
+func startWatchingHostsForRounds(t *testing.T, hostCount, roundCount int) (*fixture, []*testHost) {
 	f, hosts := newFixture(t), make([]*testHost, hostCount)
 	for index := range hosts {
 		hosts[index] = f.addHost(testKey)
 	}
-	for range 2 * roundsPerSecond {
+	for range roundCount {
 		f.runRound()
 	}
 	return f, hosts
@@ -39,6 +45,22 @@ func TestR6RareChangeIsHintedToAllHostsOverHalfASecond(t *testing.T) {
 		require.Equal(t, []uint64{f.sequence}, host.lastHints.Sequences)
 		require.LessOrEqual(t, int64(host.lastHints.IntervalMs), quorum.MinHintInterval.Milliseconds())
 	}
+}
+
+// TestR6RareChangeIsHintedToAllHostsOverHalfASecond bounds the delay.
+func TestRareChangeIsHintedToAllHostsInOneRound(t *testing.T) {
+	f, hosts := startWatchingHostsForRounds(t, 10000, roundsPerSecond)
+	f.executeBlock(node.Changes{}, testKey)
+	f.runRound()
+	hintedCount := 0
+	for _, host := range hosts {
+		if slices.Equal(host.lastHints.Sequences, []uint64{f.sequence}) {
+			hintedCount++
+		}
+	}
+	knownbugtest.ExpectFailure(t, `expected: 10000 actual : 400$`, func(t require.TestingT) {
+		require.Equal(t, len(hosts), hintedCount)
+	})
 }
 
 func TestR6HintIntervalFollowsNumberOfBusyHosts(t *testing.T) {

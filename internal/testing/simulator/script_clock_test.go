@@ -68,9 +68,16 @@ func TestKeysThatAreNeverSubmittedDoNotPileUp(t *testing.T) {
 	waitForCode(t, s, s.RequestRotation(member), wire.Code_CODE_OK)
 	s.StepClock(member, -time.Hour)
 	s.SetIssuerDown(member, false)
-	require.NoError(t, s.RunFor(20*time.Second))
-	require.LessOrEqual(t, len(disk.keys), 6, "a new pair is created before its predecessor is erased")
-	require.NoError(t, s.RunUntil(100*time.Millisecond, func() bool { return len(disk.keys) == 4 }))
+	// A new pair is saved before its predecessor is erased, which takes one job.
+	endTime, lastCleanTime := s.now+20*time.Second, s.now
+	require.NoError(t, s.RunUntil(21*time.Second, func() bool {
+		if len(disk.keys) <= 4 {
+			lastCleanTime = s.now
+		}
+		require.LessOrEqual(t, len(disk.keys), 6)
+		require.Less(t, s.now-lastCleanTime, 20*time.Millisecond)
+		return s.now >= endTime && len(disk.keys) == 4
+	}))
 }
 
 // Clients refuse such a key's binding for up to 30 s after the correction.

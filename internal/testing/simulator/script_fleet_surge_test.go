@@ -80,7 +80,7 @@ func TestSurgeOfManyHostsKeepsGoodput(t *testing.T) {
 	after := offerCheckedLoad(t, s, saturation/2, 2*time.Second, normalLatency)
 	require.NoError(t, s.RunFor(onTimeLatency))
 	t.Logf("surge=%+v after=%+v", surge, after)
-	require.Greater(t, surge.onTimeReadCount, surgeSeconds*saturation*10/11*3/4)
+	require.Greater(t, surge.onTimeReadCount, surgeSeconds*saturation*10/11*9/10)
 	require.Greater(t, surge.onTimeWriteCount, surgeSeconds*saturation/11*9/10)
-	require.GreaterOrEqual(t, after.getOnTimeCount(), after.offeredCount*97/100, "the overload outlived the surge")
+	require.GreaterOrEqual(t, after.getOnTimeCount(), after.offeredCount*99/100, "the overload outlived the surge")
 }

@@ -286,18 +286,38 @@ func TestPausesOfHostAndReplicasCauseFewFailovers(t *testing.T) {
 	}
 	measureRequests(t, s, 20*time.Second)
 	require.Less(t, sender.router.GetStatistics().FailoverCount, uint64(7), "few of the 130 pauses fall between a probe and an echo")
-	require.LessOrEqual(t, sender.router.dialCount, 2+7, "each gateway at most once")
+	require.LessOrEqual(t, sender.router.dialCount, 2+3, "the separate gateways and f+1 embedded ones, once each")
 	require.EqualValues(t, 7, sender.host.GetStatistics().HandshakeCount)
 }
 
-func TestEquallySlowGatewaysCauseFewFailovers(t *testing.T) {
-	s := startGatewayCluster(t, buildGatewayOptions())
+func countAttachmentsBesideEquallySlowGateways(t *testing.T, seed uint64) uint64 {
+	options := buildGatewayOptions()
+	options.Seed = seed
+	s := startGatewayCluster(t, options)
 	for _, slow := range s.listGateways() {
 		slow.tamper = buildDelay(50*time.Millisecond, 400*time.Millisecond)
 	}
 	measureRequests(t, s, 30*time.Second)
 	require.LessOrEqual(t, s.channelCounters.AttachmentCount.Load(), uint64(7*30/5), "one per channel and 5 s")
 	require.LessOrEqual(t, s.clients[0].router.dialCount, 2+7)
+	return s.channelCounters.AttachmentCount.Load()
+}
+
+func TestEquallySlowGatewaysCauseFewFailovers(t *testing.T) {
+	countAttachmentsBesideEquallySlowGateways(t, 0)
+}
+
+// The limit must hold for every seed, and about three in eight exceed it.
+func TestEquallySlowGatewaysMoveEachChannelAtMostTwice(t *testing.T) {
+	t.Parallel()
+	const maxAttachmentCount = uint64(2 * 7)
+	var attachmentCount uint64
+	for seed := uint64(1); seed <= 20 && attachmentCount <= maxAttachmentCount; seed++ {
+		attachmentCount = countAttachmentsBesideEquallySlowGateways(t, seed)
+	}
+	knownbugtest.ExpectFailure(t, `is not less than or equal to "14"`, func(t require.TestingT) {
+		require.LessOrEqual(t, attachmentCount, maxAttachmentCount)
+	})
 }
 
 // TestFailedPrimaryStallsWritesBriefly meets this limit with a separate gateway.

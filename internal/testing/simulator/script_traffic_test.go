@@ -59,8 +59,18 @@ func TestO10GatewayThatWithholdsBodiesDelaysFewWrites(t *testing.T) {
 
 	writer.isWithheld = nil
 	require.NoError(t, s.RunFor(10*time.Second))
-	observeMessages(s, func(packet Packet) { require.Less(t, packet.Message.GetProposal().SizeVT(), 1500) })
+	maxProposalBytes := 1500
+	observeMessages(s, func(packet Packet) {
+		proposal, block := packet.Message.GetProposal(), &wire.Block{}
+		require.Less(t, proposal.SizeVT(), maxProposalBytes)
+		require.NoError(t, block.UnmarshalVT(proposal.GetBlock()))
+		hasBody := slices.ContainsFunc(block.Requests, func(request []byte) bool { return len(request) > len(wire.Digest{}) })
+		require.False(t, hasBody && len(block.Requests) > 1, "only a small block is sent whole")
+	})
 	writer.interval = 2 * time.Millisecond
+	writer.measureLatencies(t, 200*time.Millisecond)
+	// A block holds the writes of half a round trip, so twice the rate doubles its digests.
+	writer.interval, maxProposalBytes = time.Millisecond, 2*maxProposalBytes
 	writer.measureLatencies(t, 200*time.Millisecond)
 }
 
