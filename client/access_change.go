@@ -168,5 +168,6 @@ func describeAccessOperation(step *wire.Operation) string {
 	if remove := step.GetRemoveGrant(); remove != nil {
 		return fmt.Sprintf("grant of %s to %s", remove.Namespace, remove.Principal)
 	}
-	return step.GetCreateNamespace().GetNamespace() + step.GetCreateScope().GetScope() + step.GetDeleteScope().GetScope()
+	return step.GetCreateNamespace().GetNamespace() + step.GetCreateScope().GetScope() +
+		step.GetDeleteScope().GetScope() + step.GetRepairWraps().GetNamespace()
 }

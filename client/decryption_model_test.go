@@ -175,9 +175,10 @@ func (m *decryptionModel) changeValue(reader *modelReader) {
 	}
 }
 
-// selectInterruption is false after the loss of a key, when only a repeated command replaces the wraps to that key.
+// selectInterruption is false after the loss of a key under protocol version 1, when only a repeated command replaces
+// the wraps to that key.
 func (m *decryptionModel) selectInterruption(reader *modelReader) bool {
-	return m.random.IntN(2) == 0 && !m.hasLostKey[reader.member]
+	return m.random.IntN(2) == 0 && (!m.hasLostKey[reader.member] || m.revision.Has(rules.IncompleteUnblocks))
 }
 
 func (m *decryptionModel) changeGrant(reader *modelReader) {

@@ -92,8 +92,8 @@ type Grant struct {
 type ScopedGrant struct {
 	Scope string `json:"scope"`
 	Grant
-	// IsIncomplete, in a result of ListGrants, reports that the grant was interrupted before its grantee's company had all
-	// data keys. Repeat it. FindIncompleteGrants finds further gaps.
+	// IsIncomplete, in a result of ListGrants, reports that the grant, or an unblock, was interrupted before its
+	// grantee's company had all data keys. Repeat that. FindIncompleteGrants finds further gaps.
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 }
 

@@ -27,26 +27,34 @@ const digestBatchSize = 64
 
 // FindIncompleteGrants returns those of grants, a result of ListGrants, whose grantees cannot decrypt every live value
 // that they may read. It reads the current ciphertext of each key under a grant on a prefix or key, and the digests of
-// other companies' wraps. In a namespace that the session does not administer, it relies on ScopedGrant.IsIncomplete.
+// other companies' wraps. In a namespace that the session does not administer, it relies on ScopedGrant.IsIncomplete,
+// and logs a warning if a grant there can have other gaps.
 // batchTimeout, if not 0, bounds each batch of reads, excluding its wait for the company's request rate.
 func (s *Session) FindIncompleteGrants(
 	ctx context.Context, grants []ScopedGrant, batchTimeout time.Duration,
 ) ([]ScopedGrant, error) {
 	var mutex sync.Mutex
 	var incomplete []ScopedGrant
+	var uncheckedScopes []string
 	grantsByScope, finder := groupByScope(grants), s.newGapFinder(batchTimeout)
 	err := runForScopes(ctx, slices.Collect(maps.Keys(grantsByScope)), func(ctx context.Context, scope string) error {
-		found, err := finder.findInScope(ctx, scope, grantsByScope[scope])
+		found, isUnchecked, err := finder.findInScope(ctx, scope, grantsByScope[scope])
 		if errors.Is(err, ErrNotFound) { // The scope was deleted with its grants.
 			return nil
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		incomplete = append(incomplete, found...)
+		if incomplete = append(incomplete, found...); isUnchecked {
+			uncheckedScopes = append(uncheckedScopes, scope)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	if len(uncheckedScopes) > 0 {
+		s.client.logger.Warn("only an operator or administrator can check that the grantees can decrypt every value",
+			"unchecked_scope_count", len(uncheckedScopes), "first_scope", slices.Min(uncheckedScopes))
 	}
 	return sortByScope(incomplete), nil
 }
@@ -108,8 +116,11 @@ func (f gapFinder) readScope(ctx context.Context, scope string) (record *wire.Na
 	return record, err
 }
 
-// findInScope returns the incomplete ones of grants, which are all on scope.
-func (f gapFinder) findInScope(ctx context.Context, scope string, grants []ScopedGrant) ([]ScopedGrant, error) {
+// findInScope returns the incomplete ones of grants, which are all on scope. isUnchecked reports that they can have
+// gaps which the session may not search for.
+func (f gapFinder) findInScope(
+	ctx context.Context, scope string, grants []ScopedGrant,
+) (incomplete []ScopedGrant, isUnchecked bool, _ error) {
 	isGap := func(ScopedGrant) bool { return false }
 	if !operation.IsCompanyScope(scope) {
 		err := f.runBatch(ctx, func(ctx context.Context) error {
@@ -118,14 +129,14 @@ func (f gapFinder) findInScope(ctx context.Context, scope string, grants []Scope
 		if err == nil {
 			isGap, err = f.buildGapTest(ctx, scope, grants)
 		} else if errors.Is(err, ErrDenied) {
-			err = nil
+			isUnchecked, err = isInnerScope(scope) || len(f.session.listOtherCompanies(grants)) > 0, nil
 		}
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
 	isComplete := func(grant ScopedGrant) bool { return !grant.IsIncomplete && !isGap(grant) }
-	return slices.DeleteFunc(grants, isComplete), nil
+	return slices.DeleteFunc(grants, isComplete), isUnchecked, nil
 }
 
 // buildGapTest returns the function that reports whether one of grants, which are all on scope, is incomplete.
@@ -189,7 +200,11 @@ func (f gapFinder) listCompaniesWithGap(ctx context.Context, scope string, compa
 	var mutex sync.Mutex
 	var found []string
 	err = runForScopes(ctx, scopes, func(ctx context.Context, inner string) error {
-		unwrapped, err := f.listUnwrappedCompanies(ctx, inner, companies)
+		var unwrapped []string
+		record, err := f.readScope(ctx, inner)
+		if err == nil {
+			unwrapped, err = f.listUnwrappedCompanies(ctx, inner, record, companies)
+		}
 		if errors.Is(err, ErrNotFound) { // The scope was deleted.
 			return nil
 		}
@@ -203,11 +218,9 @@ func (f gapFinder) listCompaniesWithGap(ctx context.Context, scope string, compa
 
 // listUnwrappedCompanies returns those of companies that are recipients of scope, and lack a wrap of one of its stored
 // data keys. So does a company whose first grant on a namespace is unfinished: its wraps may be to a lost key.
-func (f gapFinder) listUnwrappedCompanies(ctx context.Context, scope string, companies []string) ([]string, error) {
-	record, err := f.readScope(ctx, scope)
-	if err != nil {
-		return nil, err
-	}
+func (f gapFinder) listUnwrappedCompanies(
+	ctx context.Context, scope string, record *wire.Namespace, companies []string,
+) ([]string, error) {
 	listVersions := sync.OnceValues(func() ([]uint64, error) {
 		return operation.ListDataKeyVersions(scope, func(query *wire.Query) (*wire.QueryResult, error) {
 			return f.readQuery(ctx, scope, query)
@@ -295,23 +308,33 @@ func (s *Session) completeGrants(ctx context.Context, grants []ScopedGrant, batc
 	var mutex sync.Mutex
 	var firstErr error
 	grantsByScope, finder := groupByScope(grants), s.newGapFinder(batchTimeout)
+	unblockedByNamespace := map[string][]string{}
 	_ = runForScopes(ctx, slices.Collect(maps.Keys(grantsByScope)), func(ctx context.Context, scope string) error {
-		err := finder.completeScope(ctx, scope, grantsByScope[scope])
+		record, err := finder.readScope(ctx, scope)
+		if err == nil {
+			err = finder.completeScope(ctx, scope, record, grantsByScope[scope])
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		if name, _ := operation.ParseScope(scope); isInnerScope(scope) {
+			for _, company := range s.listOtherCompanies(grantsByScope[scope]) {
+				if slices.Contains(record.GetUnblockedCompanies(), company) {
+					unblockedByNamespace[name.Namespace] = append(unblockedByNamespace[name.Namespace], company)
+				}
+			}
+		}
 		firstErr = cmp.Or(firstErr, err)
 		return nil // An error would cancel the other scopes.
 	})
-	return firstErr
+	// Only a pass over its whole namespace completes an unblock.
+	return cmp.Or(firstErr, s.completeRecipients(ctx, unblockedByNamespace, batchTimeout))
 }
 
 // completeScope is completeGrants for grants that are all on scope.
-func (f gapFinder) completeScope(ctx context.Context, scope string, grants []ScopedGrant) error {
+func (f gapFinder) completeScope(
+	ctx context.Context, scope string, record *wire.Namespace, grants []ScopedGrant,
+) error {
 	s := f.session
-	record, err := f.readScope(ctx, scope)
-	if err != nil {
-		return err
-	}
 	var errs []error
 	for _, grant := range grants {
 		company, _ := s.client.trust.findPrincipalCompany(grant.Grantee)

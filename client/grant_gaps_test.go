@@ -72,10 +72,8 @@ func TestUndeletedValueIsReportedAndRepaired(t *testing.T) {
 	c.requireNames(reader, keys[1])
 }
 
-func TestGrantAndUnblockReplaceWrapsToLostKeyInInnerScopes(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	owner, key := c.openOperator(0), testScope+"a"
+// interruptUnblockAfterLossOfKey leaves org3 with a grant on testScope, and with wraps there only to a lost key.
+func (c *testCluster) interruptUnblockAfterLossOfKey(owner *client.Session, key string) (grantee string) {
 	grants := []client.Grant{companyGrant, {Grantee: "spiffe://org3.example/", Permission: client.PermissionRead}}
 	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grants[0]))
 	c.requireWritten(owner.Grant(c.ctx, testScope, grants[1]))
@@ -88,29 +86,85 @@ func TestGrantAndUnblockReplaceWrapsToLostKeyInInnerScopes(t *testing.T) {
 	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, grants[0]))
 	c.requireNames(c.openWorkload(1), key)
 	c.setBlockWithoutWraps(grants[1].Grantee, false)
+	return grants[1].Grantee
+}
+
+func TestGrantAndUnblockReplaceWrapsToLostKeyInInnerScopes(t *testing.T) {
+	t.Parallel()
+	for _, repeatsUnblock := range []bool{true, false} {
+		c := startCluster(t)
+		owner, key := c.openOperator(0), testScope+"a"
+		grantee := c.interruptUnblockAfterLossOfKey(owner, key)
+		if repeatsUnblock {
+			require.Len(t, c.buildOwnPlan(owner).IncompleteGrants, 1)
+			c.requireWritten(owner.UnblockIdentity(c.ctx, scopeNamespace, grantee))
+			require.Zero(t, c.buildOwnPlan(owner).CountChanges())
+		} else {
+			c.requireRepairedGap(owner, grantee)
+		}
+		c.requireNames(c.openWorkload(2), key)
+	}
+}
+
+func TestUnblockAfterLossOfKeyIsReportedUnderProtocolVersion1(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.SetRules(rules.Base)
+	owner, key := c.openOperator(0), testScope+"a"
+	grantee := c.interruptUnblockAfterLossOfKey(owner, key)
 	plan := c.buildOwnPlan(owner)
-	c.requireWritten(owner.UnblockIdentity(c.ctx, scopeNamespace, grants[1].Grantee))
+	c.requireWritten(owner.UnblockIdentity(c.ctx, scopeNamespace, grantee))
 	c.requireNames(c.openWorkload(2), key)
 	knownbugtest.ExpectFailure(t, `should have 1 item.*but has 0`, func(t require.TestingT) {
 		require.Len(t, plan.IncompleteGrants, 1)
 	})
 }
 
+// openAuditor returns the results of openLoggingSession for a new auditor of org1.
+func (c *testCluster) openAuditor(owner *client.Session) (*client.Session, *strings.Builder) {
+	auditor, log := c.openLoggingSession(0, convertKey(c.Companies[0].Issue(pki.RoleWorkload, "auditor", time.Now())))
+	c.requireWritten(owner.Grant(c.ctx, "org1", grantTo(auditor, client.PermissionAudit)))
+	return auditor, log
+}
+
 func TestInterruptedGrantBesideBlockedGranteeIsReportedAndRepaired(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t)
-	owner, reader, auditor, key := c.openOperator(0), c.openWorkload(1), c.openWorkload(0), testScope+"a"
-	blocked := client.Grant{Grantee: "spiffe://org2.example/blocked", Permission: client.PermissionRead}
-	c.requireWritten(owner.Grant(c.ctx, "org1", grantTo(auditor, client.PermissionAudit)))
-	c.requireWritten(owner.Grant(c.ctx, testScope, blocked))
-	c.requireWritten(owner.BlockIdentity(c.ctx, scopeNamespace, blocked.Grantee))
-	c.putNames(owner, key)
-	c.grantWithoutWraps(testScope, reader.GetID())
-	c.requireWritten(owner.RevokeGrant(c.ctx, testScope, blocked.Grantee))
+	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+		c := startCluster(t)
+		c.SetRules(revision)
+		owner, reader, key := c.openOperator(0), c.openWorkload(1), testScope+"a"
+		auditor, log := c.openAuditor(owner)
+		blocked := client.Grant{Grantee: "spiffe://org2.example/blocked", Permission: client.PermissionRead}
+		c.requireWritten(owner.Grant(c.ctx, testScope, blocked))
+		c.requireWritten(owner.BlockIdentity(c.ctx, scopeNamespace, blocked.Grantee))
+		c.putNames(owner, key)
+		c.grantWithoutWraps(testScope, reader.GetID())
+		c.requireWritten(owner.RevokeGrant(c.ctx, testScope, blocked.Grantee))
 
+		plan := c.buildOwnPlan(auditor)
+		if revision.Has(rules.IncompleteUnblocks) {
+			require.Len(t, plan.IncompleteGrants, 1)
+		} else {
+			require.Contains(t, log.String(), "unchecked_scope_count=1 first_scope="+testScope)
+		}
+		c.requireRepairedGap(owner, reader.GetID())
+		c.requireNames(reader, key)
+		require.Zero(t, c.buildOwnPlan(auditor).CountChanges())
+	}
+}
+
+func TestAuditorFindsValueOfInterruptedUndelete(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, reader, key := c.openOperator(0), c.openWorkload(0), testScope+"a"
+	auditor, log := c.openAuditor(owner)
+	c.requireWritten(owner.Commit(c.ctx, client.NewPut(key, nil), client.NewDelete(key)))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(reader, client.PermissionRead)))
+	undelete := &wire.Operation_Undelete{Undelete: &wire.VersionSelection{Key: key}}
+	c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: undelete})
 	plan := c.buildOwnPlan(auditor)
+	require.Contains(t, log.String(), "first_scope="+testScope)
 	c.requireRepairedGap(owner, reader.GetID())
-	c.requireNames(reader, key)
 	knownbugtest.ExpectFailure(t, `should have 1 item.*but has 0`, func(t require.TestingT) {
 		require.Len(t, plan.IncompleteGrants, 1)
 	})

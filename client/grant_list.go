@@ -61,11 +61,12 @@ func (s *Session) listScopeGrants(ctx context.Context, scope, grantee string) (g
 			return nil, err
 		}
 		for _, entry := range result.ScopeGrants {
+			incomplete := slices.Concat(entry.IncompleteRecipients, entry.UnblockedRecipients)
 			for _, grant := range entry.Grants {
 				listed := ScopedGrant{Scope: entry.Scope, Grant: decodeGrant(grant)}
-				if len(entry.IncompleteRecipients) > 0 {
+				if len(incomplete) > 0 {
 					company, _ := s.client.trust.findPrincipalCompany(grant.Principal) // Execution validated it.
-					listed.IsIncomplete = slices.Contains(entry.IncompleteRecipients, company)
+					listed.IsIncomplete = slices.Contains(incomplete, company)
 				}
 				grants = append(grants, listed)
 			}

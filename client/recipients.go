@@ -76,7 +76,10 @@ func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[s
 			break
 		}
 		err = runForScopes(ctx, scopes, func(ctx context.Context, scope string) error {
-			return s.saveMissingWraps(ctx, scope, inherited[scope], batchTimeout)
+			if isInnerScope(scope) {
+				return s.saveMissingWraps(ctx, scope, inherited[scope], batchTimeout)
+			}
+			return finder.completeNamespace(ctx, scope, inherited[scope])
 		})
 	}
 	if err != nil {
@@ -98,16 +101,33 @@ func groupInnermostFirst(scopes iter.Seq[string]) (groups [wire.MaxScopeDepth + 
 	return groups
 }
 
-// saveMissingWraps compares the stored wraps of companies with those to their present keys. A namespace's record shows
-// that a company has become a recipient again, so there it skips the others that have every wrap. An inner scope's
-// record does not show that, and the company's wraps from its earlier time may be to a lost key.
-func (s *Session) saveMissingWraps(ctx context.Context, scope string, companies []string, batchTimeout time.Duration) error {
-	if !isInnerScope(scope) {
-		var err error
-		if companies, err = s.newGapFinder(batchTimeout).listUnwrappedCompanies(ctx, scope, companies); err != nil {
-			return err
+// completeNamespace follows the wraps for companies in all scopes inside namespace. A namespace's record shows that a
+// company has become a recipient again, so it skips the others that have every wrap. It also completes their unblocks.
+func (f gapFinder) completeNamespace(ctx context.Context, namespace string, companies []string) error {
+	_, err := retryWhileStale(func() (WriteResult, error) {
+		record, err := f.readScope(ctx, namespace)
+		if err != nil {
+			return WriteResult{}, err
 		}
-	}
+		unwrapped, err := f.listUnwrappedCompanies(ctx, namespace, record, companies)
+		if err == nil {
+			err = f.session.saveMissingWraps(ctx, namespace, unwrapped, f.batchTimeout)
+		}
+		isOther := func(company string) bool { return !slices.Contains(companies, company) }
+		unblocked := slices.DeleteFunc(record.UnblockedCompanies, isOther)
+		if err != nil || len(unblocked) == 0 {
+			return WriteResult{}, err
+		}
+		repair := &wire.RepairWraps{Namespace: namespace, AccessVersion: record.AccessVersion, CompletedCompanies: unblocked}
+		step := &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}}
+		return f.session.writeAccessBatch(ctx, []*wire.Operation{step}, f.batchTimeout)
+	})
+	return err
+}
+
+// saveMissingWraps compares the stored wraps of companies with those to their present keys. An inner scope's record
+// does not show that a company has become a recipient again, and its wraps from its earlier time may be to a lost key.
+func (s *Session) saveMissingWraps(ctx context.Context, scope string, companies []string, batchTimeout time.Duration) error {
 	if len(companies) == 0 {
 		return nil
 	}

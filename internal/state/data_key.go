@@ -231,7 +231,9 @@ func (e *executor) executeRepairWraps(repair *wire.RepairWraps) wire.Code {
 	}
 	record := namespace.CloneVT()
 	if isAdministrator {
-		record.IncompleteRecipients = slices.DeleteFunc(record.IncompleteRecipients, func(company string) bool { return slices.Contains(repair.CompletedCompanies, company) })
+		isCompleted := func(company string) bool { return slices.Contains(repair.CompletedCompanies, company) }
+		record.IncompleteRecipients = slices.DeleteFunc(record.IncompleteRecipients, isCompleted)
+		record.UnblockedCompanies = slices.DeleteFunc(record.UnblockedCompanies, isCompleted)
 	}
 	e.saveNamespace(repair.Namespace, record) // Advances the last change of reads of the wraps.
 	return wire.Code_CODE_OK

@@ -179,6 +179,7 @@ func (e *executor) executeSetGrant(set *wire.SetGrant, result *wire.OperationRes
 	case e.rules.Has(rules.RevokedPrincipals) && e.findPrincipalRevocation(principal) != 0:
 		return wire.Code_CODE_PRINCIPAL_REVOKED
 	}
+	wasBlocked := e.isBlockedRecipient(set.Namespace, record, member)
 	index, isFound := findGrant(record, principal)
 	if !isFound {
 		if len(record.Grants) >= wire.MaxPrincipalCount {
@@ -189,6 +190,9 @@ func (e *executor) executeSetGrant(set *wire.SetGrant, result *wire.OperationRes
 	isWithdrawal := getPermissions(record.Grants[index].Grant)&^getPermissions(grant) != 0
 	record.Grants[index] = &wire.GrantRecord{Grant: grant, Sequence: e.head.Sequence}
 	e.recordAccessChange(record, isWithdrawal, result)
+	if wasBlocked { // It has received no wraps meanwhile, although updateRecipient sees no change.
+		record.IncompleteRecipients = addCompany(record.IncompleteRecipients, e.getCompanyName(member))
+	}
 	return e.updateRecipient(set.Namespace, record, member, set.Wraps)
 }
 
@@ -225,6 +229,7 @@ func (e *executor) executeSetBlock(set *wire.SetBlock, result *wire.OperationRes
 		record.BlockedPrincipals = slices.Delete(record.BlockedPrincipals, index, index+1)
 		record.UnblockSequence = e.head.Sequence
 		addStalenessCount(record, 1) // The company may become a recipient of inner scopes.
+		e.recordUnblock(set.Namespace, record, member)
 	case len(record.BlockedPrincipals) >= wire.MaxPrincipalCount:
 		return e.selectLimitCode(wire.Code_CODE_TOO_MANY_PRINCIPALS)
 	default:

@@ -35,6 +35,7 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 	namespace := q.buildKeyRecord(chain)
 	namespace.Grants = listUnheldGrants(chain.getInnermost().record)
 	namespace.BlockedPrincipals = listDeniedPrincipals(chain.scopes[0].record)
+	namespace.UnblockedCompanies = chain.scopes[0].record.UnblockedCompanies
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Namespace: namespace}
 	if result.SizeVT() > wire.MaxQueryResultBytes {
 		return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}

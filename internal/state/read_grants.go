@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -71,6 +72,7 @@ func (q *queryEvaluator) listGrants(query *wire.GrantListQuery) *wire.QueryResul
 		if len(grants) > 0 {
 			entry := &wire.ScopeGrants{Scope: string(key[1:]), Grants: grants}
 			entry.IncompleteRecipients = q.selectRecipients(entry.Scope, record.IncompleteRecipients)
+			entry.UnblockedRecipients = q.listUnblockedRecipients(entry.Scope)
 			result.ScopeGrants = append(result.ScopeGrants, entry)
 		}
 		if budget.chargeRecord(len(key) + len(value)) {
@@ -91,6 +93,17 @@ func appliesToGrantee(principal, grantee string) bool {
 	}
 	isGroup := strings.HasPrefix(grantee, pki.BuildGroupID(trustDomain, ""))
 	return !isGroup || principal == grantee || principal == spiffeScheme+trustDomain+"/"
+}
+
+// listUnblockedRecipients returns the recipients of scope that may lack wraps after an interrupted unblock.
+func (q *queryEvaluator) listUnblockedRecipients(scope string) []string {
+	name, _ := operation.ParseGrantScope(scope) // Its creation validated it.
+	if !q.rules.Has(rules.IncompleteUnblocks) || operation.IsCompanyScope(scope) {
+		return nil
+	}
+	namespace := q.loadNamespace(name.Namespace)
+	q.observeChange(namespace.GetChangeSequence())
+	return q.selectRecipients(scope, slices.Clone(namespace.GetUnblockedCompanies()))
 }
 
 // selectRecipients drops those of companies that can receive no wrap of scope now, as under a block. It modifies companies.

@@ -82,10 +82,40 @@ func (e *executor) updateRecipient(name string, record *wire.NamespaceRecord, me
 		}
 		if len(wraps) == 0 && e.rules.Has(rules.RepairableWraps) {
 			record.DataKeyStatus.IsStale = true // The company has no wrap of the current key.
-			record.IncompleteRecipients = slices.Compact(slices.Sorted(slices.Values(append(record.IncompleteRecipients, company))))
+			record.IncompleteRecipients = addCompany(record.IncompleteRecipients, company)
 			return wire.Code_CODE_OK
 		}
 		return e.saveRecipientWraps(name, wraps, company, record.DataKeyStatus.Version)
+	}
+}
+
+// addCompany keeps companies sorted and distinct.
+func addCompany(companies []string, company string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(companies, company))))
+}
+
+// isBlockedRecipient reports whether record is that of an inner scope, and lists member as a recipient although the
+// namespace's blocks cover all its grants there.
+func (e *executor) isBlockedRecipient(scope string, record *wire.NamespaceRecord, member int) bool {
+	name, _ := operation.ParseGrantScope(scope) // The authorization has validated it.
+	company := e.getCompanyName(member)
+	if !e.rules.Has(rules.IncompleteUnblocks) || name.Name == "" || company == name.Company ||
+		!slices.Contains(record.RecipientCompanies, company) {
+		return false
+	}
+	blocked := listDeniedPrincipals(e.loadNamespace(name.Namespace))
+	if len(blocked) == 0 {
+		return false
+	}
+	e.writes.workCount += int64((len(record.Grants) + len(blocked)) / comparedPrincipalsPerWork)
+	return !e.hasUnblockedGrant(record, blocked, member)
+}
+
+// recordUnblock marks the namespace, because the records of its inner scopes do not reflect blocks.
+func (e *executor) recordUnblock(namespace string, record *wire.NamespaceRecord, member int) {
+	company := e.getCompanyName(member)
+	if e.rules.Has(rules.IncompleteUnblocks) && hasScopes(record) && company != audit.GetOwner(namespace) {
+		record.UnblockedCompanies = addCompany(record.UnblockedCompanies, company)
 	}
 }
 

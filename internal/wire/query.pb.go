@@ -1779,8 +1779,10 @@ type ScopeGrants struct {
 	Scope                string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
 	Grants               []*Grant               `protobuf:"bytes,2,rep,name=grants,proto3" json:"grants,omitempty"`                                                         // Sorted by principal.
 	IncompleteRecipients []string               `protobuf:"bytes,3,rep,name=incomplete_recipients,json=incompleteRecipients,proto3" json:"incomplete_recipients,omitempty"` // The wraps that follow their grants, here or inside, are not all saved.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The same for an unblock in the namespace. Clients of v0.4.0 cannot complete these, and so must not see them.
+	UnblockedRecipients []string `protobuf:"bytes,10,rep,name=unblocked_recipients,json=unblockedRecipients,proto3" json:"unblocked_recipients,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ScopeGrants) Reset() {
@@ -1830,6 +1832,13 @@ func (x *ScopeGrants) GetGrants() []*Grant {
 func (x *ScopeGrants) GetIncompleteRecipients() []string {
 	if x != nil {
 		return x.IncompleteRecipients
+	}
+	return nil
+}
+
+func (x *ScopeGrants) GetUnblockedRecipients() []string {
+	if x != nil {
+		return x.UnblockedRecipients
 	}
 	return nil
 }
@@ -2750,11 +2759,12 @@ type Namespace struct {
 	Grants            []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"` // Sorted by principal.
 	BlockedPrincipals []string               `protobuf:"bytes,4,rep,name=blocked_principals,json=blockedPrincipals,proto3" json:"blocked_principals,omitempty"`
 	// The issuers of the owner and of every company with a grant that no block covers, then the owner's recovery key.
-	Recipients      []*Recipient `protobuf:"bytes,5,rep,name=recipients,proto3" json:"recipients,omitempty"`
-	OriginClusterId []byte       `protobuf:"bytes,6,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"` // The cluster ID before any restore, to which data keys are bound.
-	DataKeyAuthor   string       `protobuf:"bytes,7,opt,name=data_key_author,json=dataKeyAuthor,proto3" json:"data_key_author,omitempty"`       // The SPIFFE ID that installed the current data key.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Recipients         []*Recipient `protobuf:"bytes,5,rep,name=recipients,proto3" json:"recipients,omitempty"`
+	OriginClusterId    []byte       `protobuf:"bytes,6,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"`         // The cluster ID before any restore, to which data keys are bound.
+	DataKeyAuthor      string       `protobuf:"bytes,7,opt,name=data_key_author,json=dataKeyAuthor,proto3" json:"data_key_author,omitempty"`               // The SPIFFE ID that installed the current data key.
+	UnblockedCompanies []string     `protobuf:"bytes,10,rep,name=unblocked_companies,json=unblockedCompanies,proto3" json:"unblocked_companies,omitempty"` // As in NamespaceRecord.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -2834,6 +2844,13 @@ func (x *Namespace) GetDataKeyAuthor() string {
 		return x.DataKeyAuthor
 	}
 	return ""
+}
+
+func (x *Namespace) GetUnblockedCompanies() []string {
+	if x != nil {
+		return x.UnblockedCompanies
+	}
+	return nil
 }
 
 // Subject is an identity whose certificate chain the reader has verified.
@@ -3857,11 +3874,13 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x0eGrantListQuery\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\tR\x05after\"\x82\x01\n" +
+	"\x05after\x18\x03 \x01(\tR\x05after\"\xb5\x01\n" +
 	"\vScopeGrants\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12(\n" +
 	"\x06grants\x18\x02 \x03(\v2\x10.heptad.v1.GrantR\x06grants\x123\n" +
-	"\x15incomplete_recipients\x18\x03 \x03(\tR\x14incompleteRecipients\"T\n" +
+	"\x15incomplete_recipients\x18\x03 \x03(\tR\x14incompleteRecipients\x121\n" +
+	"\x14unblocked_recipients\x18\n" +
+	" \x03(\tR\x13unblockedRecipients\"T\n" +
 	"\x10PermissionsQuery\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12,\n" +
 	"\asubject\x18\x02 \x01(\v2\x12.heptad.v1.SubjectR\asubject\"?\n" +
@@ -3936,7 +3955,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\tR\x06author\"\xd7\x02\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\"\x88\x03\n" +
 	"\tNamespace\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12@\n" +
 	"\x0fdata_key_status\x18\x02 \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12(\n" +
@@ -3946,7 +3965,9 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"recipients\x18\x05 \x03(\v2\x14.heptad.v1.RecipientR\n" +
 	"recipients\x12*\n" +
 	"\x11origin_cluster_id\x18\x06 \x01(\fR\x0foriginClusterId\x12&\n" +
-	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\"\xb3\x01\n" +
+	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\x12/\n" +
+	"\x13unblocked_companies\x18\n" +
+	" \x03(\tR\x12unblockedCompanies\"\xb3\x01\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12$\n" +

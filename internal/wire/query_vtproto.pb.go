@@ -680,6 +680,11 @@ func (m *ScopeGrants) CloneVT() *ScopeGrants {
 		copy(tmpContainer, rhs)
 		r.IncompleteRecipients = tmpContainer
 	}
+	if rhs := m.UnblockedRecipients; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnblockedRecipients = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1033,6 +1038,11 @@ func (m *Namespace) CloneVT() *Namespace {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.OriginClusterId = tmpBytes
+	}
+	if rhs := m.UnblockedCompanies; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnblockedCompanies = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2649,6 +2659,15 @@ func (this *ScopeGrants) EqualVT(that *ScopeGrants) bool {
 			return false
 		}
 	}
+	if len(this.UnblockedRecipients) != len(that.UnblockedRecipients) {
+		return false
+	}
+	for i, vx := range this.UnblockedRecipients {
+		vy := that.UnblockedRecipients[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3117,6 +3136,15 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 	}
 	if this.DataKeyAuthor != that.DataKeyAuthor {
 		return false
+	}
+	if len(this.UnblockedCompanies) != len(that.UnblockedCompanies) {
+		return false
+	}
+	for i, vx := range this.UnblockedCompanies {
+		vy := that.UnblockedCompanies[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5268,6 +5296,15 @@ func (m *ScopeGrants) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnblockedRecipients) > 0 {
+		for iNdEx := len(m.UnblockedRecipients) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnblockedRecipients[iNdEx])
+			copy(dAtA[i:], m.UnblockedRecipients[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnblockedRecipients[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if len(m.IncompleteRecipients) > 0 {
 		for iNdEx := len(m.IncompleteRecipients) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IncompleteRecipients[iNdEx])
@@ -6165,6 +6202,15 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnblockedCompanies) > 0 {
+		for iNdEx := len(m.UnblockedCompanies) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnblockedCompanies[iNdEx])
+			copy(dAtA[i:], m.UnblockedCompanies[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnblockedCompanies[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.DataKeyAuthor) > 0 {
 		i -= len(m.DataKeyAuthor)
@@ -7813,6 +7859,12 @@ func (m *ScopeGrants) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.UnblockedRecipients) > 0 {
+		for _, s := range m.UnblockedRecipients {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8178,6 +8230,12 @@ func (m *Namespace) SizeVT() (n int) {
 	l = len(m.DataKeyAuthor)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnblockedCompanies) > 0 {
+		for _, s := range m.UnblockedCompanies {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12806,6 +12864,38 @@ func (m *ScopeGrants) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IncompleteRecipients = append(m.IncompleteRecipients, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedRecipients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnblockedRecipients = append(m.UnblockedRecipients, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15174,6 +15264,38 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.DataKeyAuthor = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedCompanies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnblockedCompanies = append(m.UnblockedCompanies, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -21283,6 +21405,42 @@ func (m *ScopeGrants) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IncompleteRecipients = append(m.IncompleteRecipients, stringValue)
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedRecipients", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnblockedRecipients = append(m.UnblockedRecipients, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23712,6 +23870,42 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.DataKeyAuthor = stringValue
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedCompanies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnblockedCompanies = append(m.UnblockedCompanies, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

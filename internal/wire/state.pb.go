@@ -954,8 +954,10 @@ type NamespaceRecord struct {
 	StalenessCount        uint64 `protobuf:"varint,102,opt,name=staleness_count,json=stalenessCount,proto3" json:"staleness_count,omitempty"`
 	OuterStalenessSum     uint64 `protobuf:"varint,103,opt,name=outer_staleness_sum,json=outerStalenessSum,proto3" json:"outer_staleness_sum,omitempty"`               // Of the outer scopes' staleness_count when the current data key was installed.
 	DeletedDataKeyVersion uint64 `protobuf:"varint,104,opt,name=deleted_data_key_version,json=deletedDataKeyVersion,proto3" json:"deleted_data_key_version,omitempty"` // Stored data keys up to this version belong to a deleted scope of this name.
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Sorted. An unblock may have made each a recipient of inner scopes, and its wraps there are not all saved.
+	UnblockedCompanies []string `protobuf:"bytes,110,rep,name=unblocked_companies,json=unblockedCompanies,proto3" json:"unblocked_companies,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NamespaceRecord) Reset() {
@@ -1133,6 +1135,13 @@ func (x *NamespaceRecord) GetDeletedDataKeyVersion() uint64 {
 		return x.DeletedDataKeyVersion
 	}
 	return 0
+}
+
+func (x *NamespaceRecord) GetUnblockedCompanies() []string {
+	if x != nil {
+		return x.UnblockedCompanies
+	}
+	return nil
 }
 
 // DataKeyUseRecord counts the stored ciphertexts under one data key version. An absent record counts none.
@@ -1962,7 +1971,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\vGrantRecord\x12&\n" +
 	"\x05grant\x18\x01 \x01(\v2\x10.heptad.v1.GrantR\x05grant\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12)\n" +
-	"\x10held_permissions\x18Q \x01(\rR\x0fheldPermissions\"\xe2\a\n" +
+	"\x10held_permissions\x18Q \x01(\rR\x0fheldPermissions\"\x93\b\n" +
 	"\x0fNamespaceRecord\x12)\n" +
 	"\x10created_sequence\x18\x01 \x01(\x04R\x0fcreatedSequence\x12'\n" +
 	"\x0fchange_sequence\x18\x02 \x01(\x04R\x0echangeSequence\x12/\n" +
@@ -1985,7 +1994,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x11key_scope_lengths\x18e \x01(\x06R\x0fkeyScopeLengths\x12'\n" +
 	"\x0fstaleness_count\x18f \x01(\x04R\x0estalenessCount\x12.\n" +
 	"\x13outer_staleness_sum\x18g \x01(\x04R\x11outerStalenessSum\x127\n" +
-	"\x18deleted_data_key_version\x18h \x01(\x04R\x15deletedDataKeyVersion\"\x89\x01\n" +
+	"\x18deleted_data_key_version\x18h \x01(\x04R\x15deletedDataKeyVersion\x12/\n" +
+	"\x13unblocked_companies\x18n \x03(\tR\x12unblockedCompanies\"\x89\x01\n" +
 	"\x10DataKeyUseRecord\x12\x1f\n" +
 	"\vvalue_count\x18\x01 \x01(\x03R\n" +
 	"valueCount\x12&\n" +

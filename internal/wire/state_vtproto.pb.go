@@ -354,6 +354,11 @@ func (m *NamespaceRecord) CloneVT() *NamespaceRecord {
 		copy(tmpContainer, rhs)
 		r.HeldPrincipals = tmpContainer
 	}
+	if rhs := m.UnblockedCompanies; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnblockedCompanies = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1131,6 +1136,15 @@ func (this *NamespaceRecord) EqualVT(that *NamespaceRecord) bool {
 	}
 	if this.DeletedDataKeyVersion != that.DeletedDataKeyVersion {
 		return false
+	}
+	if len(this.UnblockedCompanies) != len(that.UnblockedCompanies) {
+		return false
+	}
+	for i, vx := range this.UnblockedCompanies {
+		vy := that.UnblockedCompanies[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2328,6 +2342,17 @@ func (m *NamespaceRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnblockedCompanies) > 0 {
+		for iNdEx := len(m.UnblockedCompanies) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnblockedCompanies[iNdEx])
+			copy(dAtA[i:], m.UnblockedCompanies[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnblockedCompanies[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.DeletedDataKeyVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedDataKeyVersion))
@@ -3608,6 +3633,12 @@ func (m *NamespaceRecord) SizeVT() (n int) {
 	}
 	if m.DeletedDataKeyVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeletedDataKeyVersion))
+	}
+	if len(m.UnblockedCompanies) > 0 {
+		for _, s := range m.UnblockedCompanies {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6471,6 +6502,38 @@ func (m *NamespaceRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedCompanies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnblockedCompanies = append(m.UnblockedCompanies, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10803,6 +10866,42 @@ func (m *NamespaceRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnblockedCompanies", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UnblockedCompanies = append(m.UnblockedCompanies, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

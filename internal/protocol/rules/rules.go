@@ -154,6 +154,8 @@ const (
 	DeletedValueReads = Feature(Revision4)
 	// ValueCreationTimes: a put that repeats the current value keeps the time at which that value was first saved.
 	ValueCreationTimes = Feature(Revision4)
+	// IncompleteUnblocks: an unblock, and a grant beside blocked grantees, are recorded until their wraps are saved.
+	IncompleteUnblocks = Feature(Revision4)
 	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
 	RetainedExpiry = Feature(Revision4)
 	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.
