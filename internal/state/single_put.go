@@ -29,9 +29,10 @@ func cutFirstField(encoded []byte) (content, rest []byte) {
 func (s *singlePut) decodeOperations(encoded []byte, revision rules.Revision) ([]*wire.Operation, error) {
 	operation, laterOperations := cutFirstField(encoded)
 	put, laterFields := cutFirstField(operation)
-	// Scopes has added the latest field of a put.
+	// Scopes has added the latest field of a put, except for repeats_value, which only revision.Decode can hide.
 	if revision.Has(rules.Scopes) && put != nil && len(laterOperations)+len(laterFields) == 0 {
-		if s.put = (wire.Put{}); s.put.UnmarshalVTUnsafe(put) == nil && s.put.ProtoReflect().GetUnknown() == nil {
+		s.put = wire.Put{}
+		if s.put.UnmarshalVTUnsafe(put) == nil && s.put.ProtoReflect().GetUnknown() == nil && !s.put.RepeatsValue {
 			s.kind.Put, s.operation.Kind, s.operations[0] = &s.put, &s.kind, &s.operation
 			return s.operations[:], nil
 		}

@@ -45,3 +45,20 @@ func FuzzSinglePutMatchesGeneratedDecoder(fuzz *testing.F) {
 		require.Equal(t, wire.Encode(&wire.Transaction{Operations: expected.Operations}), wire.Encode(&wire.Transaction{Operations: operations}))
 	})
 }
+
+func TestSinglePutHasNoFieldOfLaterRevision(t *testing.T) {
+	put := &wire.Put{}
+	fields := put.ProtoReflect().Descriptor().Fields()
+	for index := range fields.Len() {
+		field := fields.Get(index)
+		if rules.Base.HasField(field) {
+			continue
+		}
+		encoded := protowire.AppendVarint(protowire.AppendTag(nil, field.Number(), protowire.VarintType), 1)
+		for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+			operations, err := new(singlePut).decodeOperations(encodePutWithFields(put, string(encoded)), revision)
+			require.NoError(t, err)
+			require.Equal(t, revision.HasField(field), operations[0].GetPut().ProtoReflect().Has(field), field.Name())
+		}
+	}
+}
