@@ -196,12 +196,13 @@ func (x *ReplicaState) GetMemberAuthorities() []*MemberAuthority {
 
 // MemberAuthority is the CA of a member's latest active key. It is empty if the replica has seen none.
 type MemberAuthority struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Fingerprint   []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	NotBeforeS    int64                  `protobuf:"varint,2,opt,name=not_before_s,json=notBeforeS,proto3" json:"not_before_s,omitempty"`
-	IsRevoked     bool                   `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint     []byte                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	NotBeforeS      int64                  `protobuf:"varint,2,opt,name=not_before_s,json=notBeforeS,proto3" json:"not_before_s,omitempty"` // Any other CA that is valid from an earlier time may be revoked.
+	IsRevoked       bool                   `protobuf:"varint,3,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
+	CheckedSequence uint64                 `protobuf:"varint,4,opt,name=checked_sequence,json=checkedSequence,proto3" json:"checked_sequence,omitempty"` // not_before_s covers the company's revocations through this block.
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberAuthority) Reset() {
@@ -253,6 +254,13 @@ func (x *MemberAuthority) GetIsRevoked() bool {
 		return x.IsRevoked
 	}
 	return false
+}
+
+func (x *MemberAuthority) GetCheckedSequence() uint64 {
+	if x != nil {
+		return x.CheckedSequence
+	}
+	return 0
 }
 
 // Record is one WAL entry. The WAL segment header carries the format version.
@@ -420,13 +428,14 @@ const file_heptad_v1_wal_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x04 \x03(\v2\x15.heptad.v1.CheckpointR\vcheckpoints\x126\n" +
 	"\x17first_unconfirmed_index\x18\x05 \x01(\x04R\x15firstUnconfirmedIndex\x12=\n" +
 	"\x12highest_peer_votes\x18\x06 \x03(\v2\x0f.heptad.v1.VoteR\x10highestPeerVotes\x12I\n" +
-	"\x12member_authorities\x18\a \x03(\v2\x1a.heptad.v1.MemberAuthorityR\x11memberAuthorities\"t\n" +
+	"\x12member_authorities\x18\a \x03(\v2\x1a.heptad.v1.MemberAuthorityR\x11memberAuthorities\"\x9f\x01\n" +
 	"\x0fMemberAuthority\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12 \n" +
 	"\fnot_before_s\x18\x02 \x01(\x03R\n" +
 	"notBeforeS\x12\x1d\n" +
 	"\n" +
-	"is_revoked\x18\x03 \x01(\bR\tisRevoked\"\xc2\x02\n" +
+	"is_revoked\x18\x03 \x01(\bR\tisRevoked\x12)\n" +
+	"\x10checked_sequence\x18\x04 \x01(\x04R\x0fcheckedSequence\"\xc2\x02\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0estarts_segment\x18\x02 \x01(\bR\rstartsSegment\x12\x16\n" +

@@ -96,6 +96,7 @@ func (m *MemberAuthority) CloneVT() *MemberAuthority {
 	r := new(MemberAuthority)
 	r.NotBeforeS = m.NotBeforeS
 	r.IsRevoked = m.IsRevoked
+	r.CheckedSequence = m.CheckedSequence
 	if rhs := m.Fingerprint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -311,6 +312,9 @@ func (this *MemberAuthority) EqualVT(that *MemberAuthority) bool {
 		return false
 	}
 	if this.IsRevoked != that.IsRevoked {
+		return false
+	}
+	if this.CheckedSequence != that.CheckedSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,6 +672,11 @@ func (m *MemberAuthority) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsRevoked {
 		i--
 		if m.IsRevoked {
@@ -924,6 +933,9 @@ func (m *MemberAuthority) SizeVT() (n int) {
 	}
 	if m.IsRevoked {
 		n += 2
+	}
+	if m.CheckedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1515,6 +1527,25 @@ func (m *MemberAuthority) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRevoked = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedSequence", wireType)
+			}
+			m.CheckedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2329,6 +2360,25 @@ func (m *MemberAuthority) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRevoked = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedSequence", wireType)
+			}
+			m.CheckedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

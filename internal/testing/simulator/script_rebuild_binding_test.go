@@ -18,7 +18,6 @@ func prepareRebuild(t *testing.T, s *Simulation, rebuildingMember int) (startReb
 	rebuilding := s.machines[rebuildingMember]
 	earlierStore := rebuilding.disk.store.Clone()
 	return func() (bindingCheck, func()) {
-		waitForCode(t, s, s.RequestRotation(0), wire.Code_CODE_OK)
 		for range 3 { // The WAL loses the blocks after earlierStore's checkpoint.
 			writeUntilCheckpoint(t, s, 0)
 		}
@@ -44,6 +43,7 @@ func TestRebuildingReplicaRefusesRevokedBinding(t *testing.T) {
 	authority := &membership.Identity{Member: revokedMember}
 	authority.Fingerprints = revoked.Channel.Fingerprints[1:]
 	waitForCode(t, s, s.revokeCertificate(s.companies[revokedMember], authority), wire.Code_CODE_OK)
+	waitForCode(t, s, s.RequestRotation(0), wire.Code_CODE_OK)
 	isAccepted, allowMessages := startRebuild()
 	require.False(t, isAccepted(revoked))
 
@@ -61,7 +61,8 @@ func TestRebuildingReplicaRefusesRevokedBinding(t *testing.T) {
 	require.Empty(t, s.GetNotices(node.NoticeRecoveryStarted))
 }
 
-func TestRebuildingReplicaRefusesBindingUnderNewerRevokedAuthority(t *testing.T) {
+// acceptsNewerRevokedAuthority revokes a CA that was never in service, and presents it to a rebuilding replica.
+func acceptsNewerRevokedAuthority(t *testing.T, startsEpoch bool) bool {
 	const rebuildingMember, revokedMember = 1, 3
 	s := startClusterWithCheckpoint(t, fastScrub)
 	startRebuild := prepareRebuild(t, s, rebuildingMember)
@@ -74,8 +75,19 @@ func TestRebuildingReplicaRefusesBindingUnderNewerRevokedAuthority(t *testing.T)
 	authority.Fingerprints = channel.Fingerprints[1:]
 	waitForCode(t, s, s.revokeCertificate(s.companies[revokedMember], authority), wire.Code_CODE_OK)
 	s.Kill(revokedMember)
+	if startsEpoch {
+		waitForCode(t, s, s.RequestRotation(0), wire.Code_CODE_OK)
+	}
 	checkBinding, _ := startRebuild()
 	require.False(t, s.GetStatus(rebuildingMember).Peers[revokedMember].IsBound)
-	isAccepted := checkBinding(&binding)
+	return checkBinding(&binding)
+}
+
+func TestRebuildingReplicaRefusesBindingUnderNewerRevokedAuthority(t *testing.T) {
+	require.False(t, acceptsNewerRevokedAuthority(t, true))
+}
+
+func TestRebuildingReplicaRefusesAuthorityRevokedInItsLastEpoch(t *testing.T) {
+	isAccepted := acceptsNewerRevokedAuthority(t, false)
 	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isAccepted) })
 }
