@@ -56,3 +56,28 @@ func TestExternalAuthorityMintsNoOperator(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotAdmitted)
 	f.requireResult(wire.Code_CODE_NOT_ADMITTED, request)
 }
+
+func TestRevocationIsChargedForAtMostOneSignature(t *testing.T) {
+	f := newGovernanceFixture(t, 4)
+	f.setMaxBytes(1)
+	for _, revocation := range buildUnusedRevocations("unused", 700) { // Only the reserve then has room.
+		f.executeBlock(f.signTransaction(f.owner, revocation))
+	}
+	company := f.Companies[0]
+	authority, err := company.Root.IssueAuthority(company.GenerateKey(), pki.NewValidity(f.now, time.Hour, 0))
+	require.NoError(t, err)
+	revocation := buildRevokeFingerprint(pki.ComputeFingerprint(authority.Certificate))
+	revocation.GetRevoke().Certificate = authority.Certificate.Raw
+	for _, expectedSignatureCount := range []int64{1, 0} { // The repetition has nothing left to prove.
+		f.advanceTime(time.Minute)
+		f.applyOperations(revocation)
+		usage, err := readLatest(f.machine, func(state *stateView) (*wire.UsageRecord, error) {
+			return state.loadUsage("org1"), nil
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, usage.ReservedRevocationCount)
+		debtNs := max(0, usage.OperatorRefillTimeNs-f.machine.GetHead().Time)
+		workCount := debtNs * defaultMaxWorkPerSecond / int64(time.Second)
+		require.InDelta(t, expectedSignatureCount*rootSignatureWork, workCount, rootSignatureWork/4)
+	}
+}

@@ -3,6 +3,7 @@ package state
 import (
 	"crypto/x509"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -45,19 +46,23 @@ func (e *executor) revokeFingerprint(fingerprint wire.Digest, revoke *wire.Revok
 	// The key includes the signer's company, so another company's fingerprint has no effect.
 	company := e.getCompanyName(e.signer.Member)
 	key := buildRevocationKey(company, revokedFingerprint, fingerprint[:])
+	verifyCertificate := sync.OnceValues(func() (certificate, root *x509.Certificate) {
+		return e.verifyRootSignature(revoke.Certificate)
+	})
 	if stored := e.getBytes(key); stored != nil {
 		// A stolen operator key may have revoked the CA first, as a leaf.
 		var record wire.RevocationRecord
-		if e.isVerifiedAuthority(fingerprint, revoke) && e.decodeRecord(key, stored, &record) && !record.IsVerifiedAuthority {
+		if e.decodeRecord(key, stored, &record) && !record.IsVerifiedAuthority &&
+			e.isVerifiedAuthority(fingerprint, verifyCertificate) {
 			record.IsLeaf, record.IsVerifiedAuthority = false, true
 			e.saveAccessRecord(key, &record)
 		}
 		return wire.Code_CODE_OK
 	}
-	if !e.reserveRevocationBytes(company, key) && !e.takeReservedRevocation(fingerprint, revoke.Certificate) {
+	if !e.reserveRevocationBytes(company, key) && !e.takeReservedRevocation(fingerprint, verifyCertificate) {
 		return wire.Code_CODE_TOO_MANY_REVOCATIONS
 	}
-	isAuthority := e.isVerifiedAuthority(fingerprint, revoke)
+	isAuthority := e.isVerifiedAuthority(fingerprint, verifyCertificate)
 	isLeaf := revoke.IsLeaf && !isAuthority && e.rules.Has(rules.ImmediateKeyRevocation)
 	record := &wire.RevocationRecord{Sequence: e.head.Sequence, IsLeaf: isLeaf, IsVerifiedAuthority: isAuthority}
 	e.saveAccessRecord(key, record)
@@ -151,14 +156,17 @@ func (e *executor) reserveRevocationBytes(company string, keys ...[]byte) (isRes
 	return true
 }
 
-// takeReservedRevocation admits a revocation beyond the quota if fingerprint belongs to the encoded certificate, and
+// certificateVerifier is verifyRootSignature for a revocation's certificate. Only its first call does and charges work.
+type certificateVerifier func() (certificate, root *x509.Certificate)
+
+// takeReservedRevocation admits a revocation beyond the quota if fingerprint belongs to its certificate, and
 // the root of the signer's company has signed that.
-func (e *executor) takeReservedRevocation(fingerprint wire.Digest, encoded []byte) (isTaken bool) {
+func (e *executor) takeReservedRevocation(fingerprint wire.Digest, verifyCertificate certificateVerifier) (isTaken bool) {
 	usage := e.openAccount(e.getCompanyName(e.signer.Member)).record
 	if usage.ReservedRevocationCount >= maxReservedRevocationCount {
 		return false
 	}
-	certificate, root := e.verifyRootSignature(encoded)
+	certificate, root := verifyCertificate()
 	if certificate == nil {
 		return false
 	}
@@ -188,13 +196,13 @@ func (e *executor) verifyRootSignature(encoded []byte) (certificate, root *x509.
 	return certificate, root
 }
 
-// isVerifiedAuthority reports whether revoke proves that fingerprint is that of a CA or an enrollment key. Only the
+// isVerifiedAuthority reports whether a revocation proves that fingerprint is that of a CA or an enrollment key. Only the
 // offline root can create those, so no stolen operator key can fill an epoch's list with them (M7).
-func (e *executor) isVerifiedAuthority(fingerprint wire.Digest, revoke *wire.Revoke) bool {
+func (e *executor) isVerifiedAuthority(fingerprint wire.Digest, verifyCertificate certificateVerifier) bool {
 	if !e.rules.Has(rules.VerifiedAuthorities) {
 		return false
 	}
-	certificate, _ := e.verifyRootSignature(revoke.Certificate)
+	certificate, _ := verifyCertificate()
 	return certificate != nil && pki.ComputeFingerprint(certificate) == fingerprint &&
 		pki.CanObtainReplicaKeys(certificate)
 }
