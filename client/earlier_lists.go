@@ -43,14 +43,11 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 	return nil
 }
 
-// predictPromotion returns the list in which candidate votes. It refuses a second pending replacement, because no
-// approval precedes a promotion, and so none could check the voters that miss both.
+// predictPromotion returns the list in which candidate votes. It refuses a second pending replacement.
 func predictPromotion(members *membership.MemberList, candidate int) (*membership.MemberList, error) {
-	for index, other := range members.Members {
-		if index != candidate && other.ReplacedCompany != "" && members.Members[candidate].ReplacedCompany != "" {
-			return nil, fmt.Errorf("%w: %s has yet to replace %s; wait for that, or remove that candidate",
-				ErrConflict, other.Name, other.ReplacedCompany)
-		}
+	if other := members.FindConcurrentReplacement(candidate); other != nil {
+		return nil, fmt.Errorf("%w: %s has yet to replace %s; wait for that, or remove that candidate",
+			ErrConflict, other.Name, other.ReplacedCompany)
 	}
 	next, err := members.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(candidate)})
 	if err != nil {

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -32,4 +35,24 @@ func TestPairThatPrecedesRevocationNeedsRotation(t *testing.T) {
 		f.requireResult(wire.Code_CODE_OK, f.signRotationWithClaim(member))
 		f.requireRotationRequested(false, member)
 	}
+}
+
+func needsRotationAfterRevocationInSameBlock(t *testing.T, revision rules.Revision) bool {
+	const member = 1
+	f := newFixture(t)
+	f.rules = revision
+	f.executeBlock(f.signRevokeKey(f.owner, member, f.getKeys(member).ActiveKey), f.signRotationWithClaim(member))
+	require.EqualValues(t, 1, f.getKeys(member).Generation)
+	isRequested, err := f.machine.IsRotationRequested(member)
+	require.NoError(t, err)
+	return isRequested
+}
+
+func TestPairThatFollowsRevocationInItsBlockNeedsRotation(t *testing.T) {
+	require.True(t, needsRotationAfterRevocationInSameBlock(t, rules.Current))
+}
+
+func TestPairThatFollowsRevocationInItsBlockNeedsRotationUnderProtocolVersion1(t *testing.T) {
+	isRequested := needsRotationAfterRevocationInSameBlock(t, rules.Base)
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) { require.True(t, isRequested) })
 }

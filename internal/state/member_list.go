@@ -40,6 +40,11 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 		if installEntry = e.prepareEntry(next, entry); installEntry == nil {
 			return nil, wire.Code_CODE_INVALID
 		}
+		member := next.FindMember(entry.Member.Name)
+		if e.rules.Has(rules.SingleReplacement) && !e.members.IsCandidate(member) &&
+			next.FindConcurrentReplacement(member) != nil {
+			return nil, wire.Code_CODE_CONFLICT
+		}
 	}
 	keys := e.buildNextKeys(next)
 	// A promoted candidate installs its keys in the same command, so a promotion never adds to the count.

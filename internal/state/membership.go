@@ -168,6 +168,9 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	e.saveSigningKey(member, standby.PublicKey, install.StandbyChain)
 	e.keys[member] = installed
 	status.KeysInstalledAtNs, status.IsRotationRequested, status.HasDeferredRevocation = e.head.TimeNs, false, false
+	if e.rules.Has(rules.ExposedPairs) { // No epoch shows a revocation earlier in this block.
+		status.IsRotationRequested = membership.PrecedesRevocation(e.signer.EpochClaim, member, keys)
+	}
 	return wire.Code_CODE_OK
 }
 

@@ -9,4 +9,6 @@ Epochs do not show the order within a block, so from revision 4 (`ExposedPairs`)
 
 **Cost.** A few epoch records are read per block with a membership command. A pair whose request crossed a revocation is replaced once, although it was never on the disk.
 
-**Tests.** `TestPairThatIsInstalledAfterRevocationIsReplacedAfterRestart` and `TestPairThatPrecedesRevocationNeedsRotation`. Both fail without the fix.
+**Tests.** `TestPairThatIsInstalledAfterRevocationIsReplacedAfterRestart`, `TestPairThatPrecedesRevocationNeedsRotation` and `TestPairThatFollowsRevocationInItsBlockNeedsRotation`. Each fails without the fix.
+
+**Limit.** Under protocol version 1, a pair that is installed in the block of the revocation stays until the next rotation.

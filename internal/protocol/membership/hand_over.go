@@ -3,6 +3,8 @@ package membership
 import (
 	"bytes"
 	"slices"
+
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // ComputeRetirementSize returns how many voters of both l and next must have left l so that it has no quorum any more:
@@ -39,4 +41,15 @@ func (l *MemberList) CountPossibleVoters(lagging []int, later *MemberList) int {
 // then no longer counts toward f, and can still vote under l.
 func (l *MemberList) IsVoterEnded(member int, later *MemberList) bool {
 	return !later.IsVoter(member) || !bytes.Equal(l.Members[member].RootCertificate, later.Members[member].RootCertificate)
+}
+
+// FindConcurrentReplacement returns another candidate that replaces a voter if candidate does too, and otherwise nil.
+// No approval precedes a promotion, so none could check the voters that miss both.
+func (l *MemberList) FindConcurrentReplacement(candidate int) *wire.Member {
+	for index, other := range l.Members {
+		if index != candidate && other.ReplacedCompany != "" && l.Members[candidate].ReplacedCompany != "" {
+			return other
+		}
+	}
+	return nil
 }

@@ -156,6 +156,10 @@ const (
 	ValueCreationTimes = Feature(Revision4)
 	// IncompleteUnblocks: an unblock, and a grant beside blocked grantees, are recorded until their wraps are saved.
 	IncompleteUnblocks = Feature(Revision4)
+	// ExposedPairs: the installation of a pair that was requested before a revocation requests the next rotation.
+	ExposedPairs = Feature(Revision4)
+	// SingleReplacement: at most one candidate that replaces a voter is pending.
+	SingleReplacement = Feature(Revision4)
 	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
 	RetainedExpiry = Feature(Revision4)
 	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.
