@@ -11,7 +11,7 @@ import (
 
 // checkEarlierLists refuses a change after which a list before the current one would have a quorum again: of the voters
 // that may not have left it, those that were removed or got a new root since, and f Byzantine ones (M9). The hand-over
-// (M2) covers only the current list. Ending a voter that has not left adds nothing to that quorum, so it is never refused.
+// (M2) covers only the current list. Ending a voter that has not left adds nothing, so it is never refused.
 func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epoch, next *membership.MemberList) error {
 	isEnded := func(member int) bool { return current.IsVoterEnded(member, next) }
 	isHarmless := next.GetFaultCount() <= current.GetFaultCount() && !slices.ContainsFunc(current.GetVoters(), isEnded)

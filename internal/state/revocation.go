@@ -161,7 +161,7 @@ type certificateVerifier func() (certificate, root *x509.Certificate)
 
 // takeReservedRevocation admits a revocation beyond the quota if fingerprint belongs to its certificate, and
 // the root of the signer's company has signed that.
-func (e *executor) takeReservedRevocation(fingerprint wire.Digest, verifyCertificate certificateVerifier) (isTaken bool) {
+func (e *executor) takeReservedRevocation(fingerprint wire.Digest, verifyCertificate certificateVerifier) bool {
 	usage := e.openAccount(e.getCompanyName(e.signer.Member)).record
 	if usage.ReservedRevocationCount >= maxReservedRevocationCount {
 		return false
@@ -196,7 +196,7 @@ func (e *executor) verifyRootSignature(encoded []byte) (certificate, root *x509.
 	return certificate, root
 }
 
-// isVerifiedAuthority reports whether a revocation proves that fingerprint is that of a CA or an enrollment key. Only the
+// isVerifiedAuthority reports whether a revocation proves that fingerprint is a CA's or an enrollment key's. Only the
 // offline root can create those, so no stolen operator key can fill an epoch's list with them (M7).
 func (e *executor) isVerifiedAuthority(fingerprint wire.Digest, verifyCertificate certificateVerifier) bool {
 	if !e.rules.Has(rules.VerifiedAuthorities) {
