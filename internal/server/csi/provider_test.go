@@ -203,10 +203,13 @@ func (f *fixture) testErrors(t *testing.T) {
 func (f *fixture) testCachedSessions(t *testing.T) {
 	jwt, expected := f.signToken("cached"), map[string]string{"password": "hunter2"}
 	f.requireFiles(t, jwt, passwordObject, expected)
+	unsignedJWT := jwt[:strings.LastIndexByte(jwt, '.')+1] // It has the claims of the cached session.
+	_, err := f.mountObjects(t, unsignedJWT, passwordObject)
+	require.Equal(t, codes.PermissionDenied, status.Code(err), "%v", err)
 	f.cluster.KillIssuers(0)
 	f.requireFiles(t, jwt, passwordObject, expected)
 	f.cluster.StartIssuers(0)
-	_, err := f.operator.RevokeWorkload(endtoend.NewContext(t), "spiffe://org1.example/pods/cached")
+	_, err = f.operator.RevokeWorkload(endtoend.NewContext(t), "spiffe://org1.example/pods/cached")
 	require.NoError(t, err)
 	_, err = f.mountObjects(t, jwt, passwordObject)
 	require.Equal(t, codes.PermissionDenied, status.Code(err), "%v", err)

@@ -271,6 +271,16 @@ func TestUnwrapFollowsTheClustersVerdictOnTheCaller(t *testing.T) {
 	require.Equal(t, workload.Identity.ID, subject.Load().Id)
 	rootFingerprint := f.service.members.GetRootFingerprint(f.service.member)
 	require.Equal(t, [][]byte{workload.Identity.Fingerprints[0][:], workload.Identity.Fingerprints[1][:], rootFingerprint[:]}, subject.Load().Fingerprints)
+
+	// The issuer has cached the key, and the denial even carries the same wraps.
+	f.setCluster(func(*wire.Query) (*wire.QueryResult, error) {
+		return buildResult(wire.Code_CODE_DENIED, wrongKey, valid), nil
+	})
+	other := f.company.Issue(pki.RoleWorkload, "other", time.Now())
+	results, err = f.caller.UnwrapDataKeys(t.Context(), other.Credential, names[:1])
+	require.NoError(t, err)
+	require.ErrorIs(t, results[0].Err, issuerapi.ErrDenied)
+	require.Zero(t, results[0].Key)
 }
 
 func TestCallerAndIssuerMustAgreeOnCompanyAndCluster(t *testing.T) {
