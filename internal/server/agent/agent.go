@@ -93,7 +93,8 @@ type Agent struct {
 	workloads        *workloadSet
 	configuredMounts []mount
 	// bytes is the budget that all workloads share.
-	bytes *fairQueue
+	bytes      *fairQueue
+	largeLists *fairQueue
 	// backgroundChecks bounds the revocation and lineage checks that reloads start.
 	backgroundChecks *fairQueue
 	// subscriptionCount counts the open event streams, and watchCount their watches.
@@ -144,6 +145,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 		return nil, err
 	}
 	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(newFairQueue, 1)}
+	a.largeLists = newFairQueue(maxLargeListCount)
 	a.logins, a.backgroundChecks = newLoginSet(a.tokens, agentConfig.LoginLimit), newFairQueue(maxBackgroundCheckCount)
 	if previous != nil { // A restore may have lost a company that had joined, which must not end the other mounts.
 		a.configuredMounts = previous.configuredMounts

@@ -24,6 +24,8 @@ const (
 	maxWorkloadBytes        = 8 << 20
 	// maxAgentBytes is shared by the reservations of all workloads.
 	maxAgentBytes = 256 << 20
+	// maxLargeListCount bounds the lists that exceed maxWorkloadBytes, which no reservation covers.
+	maxLargeListCount = 2
 	// maxUnreservedBytes is what a request may hold without a reservation, so that large requests never
 	// delay a small one. maxConnectionCount bounds the total.
 	maxUnreservedBytes = 32 << 10
@@ -171,7 +173,23 @@ func (c *call) tryReserveBytes(byteCount int) bool {
 	return true
 }
 
+// continueLargeList waits for a permit that lasts as long as the call's reservation. That is its workload's whole
+// budget, so one workload has at most one permit. Each further call shows progress to the lists that wait.
+func (c *call) continueLargeList() (err error) {
+	if c.hasLargeList {
+		c.agent.largeLists.successCount.Add(1)
+		return nil
+	}
+	err = c.agent.largeLists.acquire(c.request.Context(), 1, c.agent.config.Timeout)
+	c.hasLargeList = err == nil
+	return err
+}
+
 func (c *call) releaseBytes(isSuccess bool) {
+	if c.hasLargeList {
+		c.agent.largeLists.release(1, isSuccess)
+		c.hasLargeList = false
+	}
 	if c.reservedBytes > 0 {
 		c.agent.bytes.release(c.reservedBytes, isSuccess)
 		c.token.workload.budget.bytes.release(c.reservedBytes, isSuccess)

@@ -41,11 +41,17 @@ func (c *call) sendNames(isRecursive bool) error {
 	if after != "" {
 		options.After = prefix + after
 	}
-	body, err := c.buildNameList(prefix, options, limit)
+	iterateNames := func() iter.Seq2[string, error] {
+		if c.path == "" && !strings.Contains(c.mount.target, "/") {
+			return c.iterateCompany(options)
+		}
+		return c.session.List(c.request.Context(), prefix, options)
+	}
+	body, err := c.buildNameList(iterateNames(), prefix, limit)
 	if errors.Is(err, errReservationTooSmall) { // A list's size is unknown until its end, so it takes the whole budget.
 		if err = c.reserveBytes(maxWorkloadBytes); err == nil {
 			c.restartTimeout()
-			body, err = c.buildNameList(prefix, options, limit)
+			body, err = c.buildNameList(iterateNames(), prefix, limit)
 		}
 	}
 	if err != nil {
@@ -54,11 +60,7 @@ func (c *call) sendNames(isRecursive bool) error {
 	return c.sendEnvelope(http.StatusOK, body)
 }
 
-func (c *call) buildNameList(prefix string, options client.ListOptions, limit int64) ([]byte, error) {
-	names := c.session.List(c.request.Context(), prefix, options)
-	if c.path == "" && !strings.Contains(c.mount.target, "/") {
-		names = c.iterateCompany(options)
-	}
+func (c *call) buildNameList(names iter.Seq2[string, error], prefix string, limit int64) ([]byte, error) {
 	body, nameCount := append(startEnvelope(0, 0), `{"keys":[`...), int64(0)
 	for name, err := range names {
 		if err != nil {
@@ -69,6 +71,11 @@ func (c *call) buildNameList(prefix string, options client.ListOptions, limit in
 		}
 		if int64(len(body)) > c.reservedBytes && !c.tryReserveBytes(cap(body)) {
 			return nil, errReservationTooSmall
+		}
+		if len(body) > maxWorkloadBytes {
+			if err := c.continueLargeList(); err != nil {
+				return nil, err
+			}
 		}
 		body, _ = jsontext.AppendQuote(body, name[len(prefix):]) // Names are valid UTF-8.
 		body = append(body, ',')

@@ -33,6 +33,7 @@ type call struct {
 	ctx           context.Context
 	cancel        context.CancelFunc
 	reservedBytes int64
+	hasLargeList  bool
 	token         *token
 	session       *client.Session
 	parameters    parameters
