@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/rivenmoor/heptad/internal/config"
 )
@@ -74,7 +73,7 @@ func Start(settings config.Monitoring, process Process, logger *slog.Logger) (st
 			ReadTimeout: CheckTimeout, WriteTimeout: 2 * CheckTimeout, IdleTimeout: CheckTimeout,
 		}
 		muxes[endpoint.address], servers = mux, append(servers, server)
-		workers.Go(func() { _ = server.Serve(netutil.LimitListener(listener, maxConnectionCount)) })
+		workers.Go(func() { _ = server.Serve(newEvictingListener(listener)) })
 	}
 	return stop, nil
 }
