@@ -20,7 +20,8 @@ func TestLargeListsOfManyWorkloadsTakeTurns(t *testing.T) {
 	const workloadCount, budgetNameCount = 6, maxWorkloadBytes / client.MaxKeyBytes
 	synctest.Test(t, func(t *testing.T) {
 		a := &Agent{
-			config: Config{Timeout: time.Second}, bytes: newFairQueue(maxAgentBytes), largeLists: newFairQueue(maxLargeListCount),
+			config: Config{Timeout: time.Second}, bytes: newFairQueue(maxAgentBytes),
+			largeLists: newFairQueue(maxLargeListCount),
 		}
 		var mutex sync.Mutex
 		largeCount, peakCount, name := 0, 0, strings.Repeat("a", client.MaxKeyBytes)
