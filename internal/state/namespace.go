@@ -188,6 +188,9 @@ func (e *executor) executeSetGrant(set *wire.SetGrant, result *wire.OperationRes
 		record.Grants = slices.Insert(record.Grants, index, &wire.GrantRecord{})
 	}
 	isWithdrawal := getPermissions(record.Grants[index].Grant)&^getPermissions(grant) != 0
+	if isNarrowerGrant(grant, record.Grants[index].Grant) {
+		e.narrowingOperations = append(e.narrowingOperations, set)
+	}
 	record.Grants[index] = &wire.GrantRecord{Grant: grant, Sequence: e.head.Sequence}
 	e.recordAccessChange(record, isWithdrawal, result)
 	if wasBlocked { // It has received no wraps meanwhile, although updateRecipient sees no change.

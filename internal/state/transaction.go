@@ -22,6 +22,8 @@ type transactionState struct {
 	memoBeforeRevocation map[string]memoizedNamespace
 	// isSignerRevoked reports that an earlier operation has revoked the signer.
 	isSignerRevoked bool
+	// narrowingOperations holds the changes of grants that only withdraw access.
+	narrowingOperations []*wire.SetGrant
 	// fallbackVersions holds the installed version of each data key that a fallback has renumbered.
 	fallbackVersions map[dataKeyName]uint64
 }

@@ -67,7 +67,17 @@ func (e *executor) chargeSavedWrite(operations []*wire.Operation, changes []keyC
 	}
 	usage, transient := e.getTransientUsage()
 	return e.takeTransientBytes(usage, &transient.SavedRefillTimeNs, minSavedWriteQuota, byteCount) ||
-		!slices.ContainsFunc(operations, e.isLimitedByQuota)
+		!slices.ContainsFunc(operations, func(entry *wire.Operation) bool {
+			return e.isLimitedByQuota(entry) && !slices.Contains(e.narrowingOperations, entry.GetSetGrant())
+		})
+}
+
+// isNarrowerGrant reports whether grant allows less than previous, which may be nil, and nothing more.
+func isNarrowerGrant(grant, previous *wire.Grant) bool {
+	permissions, previousPermissions := getPermissions(grant), getPermissions(previous)
+	isNoLonger := selectEarlierExpiry(grant.ExpiresAtNs, previous.GetExpiresAtNs()) == grant.ExpiresAtNs
+	return permissions&^previousPermissions == 0 && isNoLonger &&
+		(permissions != previousPermissions || grant.ExpiresAtNs != previous.GetExpiresAtNs())
 }
 
 // chargeRefusedWrite reports whether the outcome of a refused transaction may be recorded.

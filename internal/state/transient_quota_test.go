@@ -35,6 +35,15 @@ func TestChangeLogIsBoundedByStorageQuota(t *testing.T) {
 	const keyCount, keyBytes = 128, 1000
 	f := newGovernanceFixture(t, 4)
 	f.setMaxBytes(minSavedWriteQuota)
+	creation := &wire.CreateNamespace{Namespace: "org1/other"}
+	buildGrant := func(permissions permission, expiresAtNs int64) *wire.Operation {
+		grant := f.buildGrant("org1", "spiffe://org1.example/grantee", permissions)
+		set := grant.GetSetGrant()
+		set.Namespace, set.Grant.ExpiresAtNs, set.Wraps = creation.Namespace, expiresAtNs, nil
+		return grant
+	}
+	f.applyOperations(&wire.Operation{Kind: &wire.Operation_CreateNamespace{CreateNamespace: creation}})
+	f.applyOperations(buildGrant(permissionAny, 0))
 	puts := buildOperations(keyCount, func(index int) *wire.Operation {
 		return buildPut(fmt.Sprintf("%s%0*d", testPrefix, keyBytes, index), "x")
 	})
@@ -49,6 +58,15 @@ func TestChangeLogIsBoundedByStorageQuota(t *testing.T) {
 
 	revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: "spiffe://org1.example/workload"}}
 	f.applyOperations(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
+	expiresAtNs := f.now.Add(time.Hour).UnixNano()
+	f.requireWrite(wire.Code_CODE_RATE_LIMITED, f.owner, buildGrant(permissionRead, 0), puts[0])
+	f.applyOperations(buildGrant(permissionRead, 0))
+	f.applyOperations(buildGrant(permissionRead, expiresAtNs))
+	for _, grant := range []*wire.Operation{
+		buildGrant(permissionRead, expiresAtNs), buildGrant(permissionRead, 0), buildGrant(permissionPut, expiresAtNs-1),
+	} {
+		f.requireWrite(wire.Code_CODE_RATE_LIMITED, f.owner, grant)
+	}
 	f.advanceTime(10 * time.Second)
 	f.applyOperations(puts...)
 }
