@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -34,6 +35,8 @@ type namespaceAccess struct {
 	header       *wire.NamespaceRecord
 	decodingWork int64
 	principals   map[string]principalAccess
+	// blockedGroups has the elements of pki.Identity.OmittedGroups that a block covers.
+	blockedGroups map[uint32]bool
 	// principalLengths has the bit of each principal's length modulo 64, which spares most lookups.
 	principalLengths uint64
 	name, owner      string
@@ -82,6 +85,12 @@ func (r *recordReader) buildNamespaceAccess(name string, header *wire.NamespaceR
 	}
 	for _, principal := range slices.Concat(record.BlockedPrincipals, header.HeldPrincipals) {
 		access.addPrincipal(principal, principalAccess{isBlocked: true})
+		for _, digest := range pki.ListBlockedGroupDigests(principal) {
+			if access.blockedGroups == nil {
+				access.blockedGroups = map[uint32]bool{}
+			}
+			access.blockedGroups[digest] = true
+		}
 	}
 	r.applyScopedRevocations(&access)
 	return r.applyInvalidations(access)

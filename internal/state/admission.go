@@ -186,14 +186,17 @@ func (e *executor) applyBlockRules(members *membership.MemberList) *membership.M
 
 // convertToBlockRules returns identity without the fields that this block's rules do not record.
 func (e *executor) convertToBlockRules(identity *membership.Identity) *membership.Identity {
-	if e.rules.Has(rules.BoundedRevocations) {
+	if e.rules.Has(rules.OmittedGroups) || (e.rules.Has(rules.BoundedRevocations) && identity.OmittedGroups == nil) {
 		return identity
 	}
 	converted := &membership.Identity{Member: identity.Member, Identity: identity.Identity}
 	if !e.rules.Has(rules.UntracedSigners) {
 		converted.Identity = identity.WithoutUntracedFingerprints()
 	}
-	converted.FirstIssuedUnix, converted.RootSigned, converted.Groups = 0, nil, nil
+	if !e.rules.Has(rules.BoundedRevocations) {
+		converted.FirstIssuedUnix, converted.RootSigned, converted.Groups = 0, nil, nil
+	}
+	converted.OmittedGroups = nil
 	return converted
 }
 

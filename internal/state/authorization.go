@@ -3,11 +3,13 @@ package state
 import (
 	"iter"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -54,6 +56,7 @@ func (r *recordReader) authorizeAccess(
 			decision.minScopeLength = uint32(len(scope.name))
 		}
 		match.addScope(scope, &identity.Identity)
+		match.isBlocked = match.isBlocked || r.blocksOmittedGroup(scope, identity)
 		withdrawalSequence = max(withdrawalSequence, scope.record.WithdrawalSequence)
 		decision.hasExpiringGrants = decision.hasExpiringGrants || scope.nextExpiryNs != 0 || scope.hasUnsavedExpiry
 	}
@@ -68,6 +71,11 @@ func (r *recordReader) authorizeAccess(
 	decision.permissions = match.permissions
 	decision.lastChange = max(match.sequence, openingSequence)
 	return decision
+}
+
+func (r *recordReader) blocksOmittedGroup(scope *namespaceAccess, identity *membership.Identity) bool {
+	return scope.blockedGroups != nil && r.rules.Has(rules.OmittedGroups) &&
+		slices.ContainsFunc(identity.OmittedGroups, func(digest uint32) bool { return scope.blockedGroups[digest] })
 }
 
 func (r *recordReader) isOwnerOperator(identity *membership.Identity, name operation.Key) bool {

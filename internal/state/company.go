@@ -58,7 +58,8 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 		observeRevocation(buildRevocationKey(company, revokedFingerprint, fingerprint[:]))
 	}
 	if isCacheable && r.canFillCache() {
-		byteCount := identityBytes + len(identity.ID) + min(len(identity.Groups), 1)*wire.MaxCertificateBytes
+		byteCount := identityBytes + len(identity.ID) +
+			min(len(identity.Groups)+len(identity.OmittedGroups), 1)*wire.MaxCertificateBytes
 		r.cache.revocations.setValue(identity, earliest, byteCount)
 	}
 	return earliest

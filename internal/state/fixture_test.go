@@ -307,7 +307,7 @@ func buildNamespaceQuery(name string) *wire.Query {
 
 func buildSubject(key pkitest.Key) *wire.Subject {
 	subject := &wire.Subject{Id: key.Identity.ID, FirstIssuedS: key.Identity.FirstIssuedUnix, RootSigned: key.Identity.RootSigned}
-	subject.Groups = key.Identity.Groups
+	subject.Groups, subject.OmittedGroups = key.Identity.Groups, key.Identity.OmittedGroups
 	for _, fingerprint := range key.Identity.Fingerprints {
 		subject.Fingerprints = append(subject.Fingerprints, fingerprint[:])
 	}

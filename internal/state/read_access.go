@@ -144,6 +144,7 @@ func (q *queryEvaluator) admitSubject(subject *wire.Subject, isOwnID bool) (*mem
 	for _, group := range subject.GetGroups() {
 		identity.Groups = append(identity.Groups, strings.Clone(group))
 	}
+	identity.OmittedGroups = slices.Clone(subject.GetOmittedGroups())
 	if !canActForCompany(q.reader.Role) && !isOwnID || identity.Member != q.reader.Member {
 		return nil, wire.Code_CODE_DENIED
 	}

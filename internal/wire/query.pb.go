@@ -2861,6 +2861,7 @@ type Subject struct {
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix. For the reader's own ID, 0 selects the reader's.
 	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`
 	Groups        []string               `protobuf:"bytes,100,rep,name=groups,proto3" json:"groups,omitempty"`
+	OmittedGroups []uint32               `protobuf:"fixed32,101,rep,packed,name=omitted_groups,json=omittedGroups,proto3" json:"omitted_groups,omitempty"` // pki.Identity.OmittedGroups.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2926,6 +2927,13 @@ func (x *Subject) GetRootSigned() *RootSigned {
 func (x *Subject) GetGroups() []string {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Subject) GetOmittedGroups() []uint32 {
+	if x != nil {
+		return x.OmittedGroups
 	}
 	return nil
 }
@@ -3967,7 +3975,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x11origin_cluster_id\x18\x06 \x01(\fR\x0foriginClusterId\x12&\n" +
 	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\x12/\n" +
 	"\x13unblocked_companies\x18\n" +
-	" \x03(\tR\x12unblockedCompanies\"\xb3\x01\n" +
+	" \x03(\tR\x12unblockedCompanies\"\xda\x01\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12$\n" +
@@ -3975,7 +3983,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	" \x01(\x03R\ffirstIssuedS\x126\n" +
 	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
 	"rootSigned\x12\x16\n" +
-	"\x06groups\x18d \x03(\tR\x06groups\"\xed\x01\n" +
+	"\x06groups\x18d \x03(\tR\x06groups\x12%\n" +
+	"\x0eomitted_groups\x18e \x03(\aR\romittedGroups\"\xed\x01\n" +
 	"\n" +
 	"WrapsQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +

@@ -1471,6 +1471,7 @@ type SignerRecord struct {
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix.
 	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`          // The state holds it only in a restored cluster.
 	Groups        []string               `protobuf:"bytes,100,rep,name=groups,proto3" json:"groups,omitempty"`
+	OmittedGroups []uint32               `protobuf:"fixed32,101,rep,packed,name=omitted_groups,json=omittedGroups,proto3" json:"omitted_groups,omitempty"` // pki.Identity.OmittedGroups, from rules revision 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1565,13 @@ func (x *SignerRecord) GetRootSigned() *RootSigned {
 func (x *SignerRecord) GetGroups() []string {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *SignerRecord) GetOmittedGroups() []uint32 {
+	if x != nil {
+		return x.OmittedGroups
 	}
 	return nil
 }
@@ -2024,7 +2032,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	" \x01(\x04R\x06number\x12\x19\n" +
 	"\bbefore_s\x18\v \x01(\x03R\abeforeS\x12\x17\n" +
 	"\ais_leaf\x18\x0f \x01(\bR\x06isLeaf\x122\n" +
-	"\x15is_verified_authority\x18\x10 \x01(\bR\x13isVerifiedAuthority\"\xa8\x02\n" +
+	"\x15is_verified_authority\x18\x10 \x01(\bR\x13isVerifiedAuthority\"\xcf\x02\n" +
 	"\fSignerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -2037,7 +2045,8 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	" \x01(\x03R\ffirstIssuedS\x126\n" +
 	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
 	"rootSigned\x12\x16\n" +
-	"\x06groups\x18d \x03(\tR\x06groups\"`\n" +
+	"\x06groups\x18d \x03(\tR\x06groups\x12%\n" +
+	"\x0eomitted_groups\x18e \x03(\aR\romittedGroups\"`\n" +
 	"\x0eResumedSession\x12/\n" +
 	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
 	"\n" +

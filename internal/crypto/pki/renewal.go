@@ -22,10 +22,20 @@ var ErrNotRenewable = errors.New("the certificate cannot be renewed")
 // IssueLogin is Issue for a workload that has shown a JWT. The certificate fails CheckRenewable, so
 // the workload's access ends soon after its platform stops giving it JWTs.
 func (a *Authority) IssueLogin(name string, publicKey []byte, validity Validity, groups ...string) (*wire.CertificateChain, error) {
+	return a.IssuePartialLogin(name, publicKey, validity, groups, nil)
+}
+
+// IssuePartialLogin is IssueLogin for a workload that may also be in omittedGroups, whose blocks then apply to it.
+func (a *Authority) IssuePartialLogin(
+	name string, publicKey []byte, validity Validity, groups, omittedGroups []string,
+) (*wire.CertificateChain, error) {
 	if err := CheckGroups(groups); err != nil {
 		return nil, err
 	}
 	subject := pkix.Name{Organization: groups, OrganizationalUnit: []string{loginUnitName}}
+	if len(omittedGroups) > 0 {
+		subject.OrganizationalUnit = append(subject.OrganizationalUnit, a.buildOmittedGroupsUnit(omittedGroups))
+	}
 	return a.issueLeaf(RoleWorkload, name, publicKey, validity, subject)
 }
 

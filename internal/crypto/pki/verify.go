@@ -41,6 +41,8 @@ type Identity struct {
 	Fingerprints []wire.Digest
 	// Groups holds the names of the groups of a workload, which match grants to BuildGroupID.
 	Groups []string
+	// OmittedGroups holds the ComputeGroupDigest of each further group that the workload may be in. They match only blocks.
+	OmittedGroups []uint32
 	// Interim is nil unless the leaf certifies an interim signing key.
 	Interim *InterimClaim
 	// EpochClaim is nil unless the leaf certifies a signing key and is from a release after v0.3.0.
@@ -122,7 +124,7 @@ func (c *Chain) parseLeaf() error {
 	}
 	c.identity.Fingerprints = append(c.identity.Fingerprints, c.listInheritedFingerprints()...)
 	c.identity.FirstIssuedUnix = c.parseFirstIssuance()
-	c.identity.Groups = c.parseGroups()
+	c.identity.Groups, c.identity.OmittedGroups = c.parseGroups(), c.parseOmittedGroups()
 	c.identity.Interim = c.parseInterimClaim()
 	c.identity.EpochClaim = c.parseEpochClaim()
 	return nil

@@ -11,14 +11,15 @@ import (
 // EncodeIdentity returns a verified identity without its public key, for storage that the verifier trusts.
 func (l *MemberList) EncodeIdentity(identity *Identity) *wire.SignerRecord {
 	record := &wire.SignerRecord{
-		Id:           identity.ID,
-		Role:         string(identity.Role),
-		Company:      l.Members[identity.Member].Name,
-		NotBeforeS:   identity.NotBefore.Unix(),
-		NotAfterS:    identity.NotAfter.Unix(),
-		RootSigned:   identity.RootSigned,
-		FirstIssuedS: identity.FirstIssuedUnix,
-		Groups:       identity.Groups,
+		Id:            identity.ID,
+		Role:          string(identity.Role),
+		Company:       l.Members[identity.Member].Name,
+		NotBeforeS:    identity.NotBefore.Unix(),
+		NotAfterS:     identity.NotAfter.Unix(),
+		RootSigned:    identity.RootSigned,
+		FirstIssuedS:  identity.FirstIssuedUnix,
+		Groups:        identity.Groups,
+		OmittedGroups: identity.OmittedGroups,
 	}
 	for _, fingerprint := range identity.Fingerprints {
 		record.Fingerprints = append(record.Fingerprints, fingerprint[:])
@@ -43,6 +44,7 @@ func (l *MemberList) DecodeIdentity(record *wire.SignerRecord, publicKey []byte)
 		Fingerprints:    fingerprints,
 		RootSigned:      record.RootSigned,
 		Groups:          record.Groups,
+		OmittedGroups:   record.OmittedGroups,
 	}}
 }
 

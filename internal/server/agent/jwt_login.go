@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -184,9 +185,9 @@ func (a *Agent) openLoginSession(credential client.Credential) (*client.Session,
 	return a.host.NewSession(a.workloads.buildSessionConfig(&heldCertificate{credential: credential}))
 }
 
-// buildPrincipalKey is equal for two identities only if the same grants apply to both.
+// buildPrincipalKey is equal for two identities only if the same grants and blocks apply to both.
 func buildPrincipalKey(identity pki.Identity) string {
-	return identity.ID + " " + strings.Join(identity.Groups, " ")
+	return fmt.Sprint(identity.ID, identity.Groups, identity.OmittedGroups)
 }
 
 func (c *call) createLoginToken(certificate *heldCertificate) (t *token, secret string, err error) {

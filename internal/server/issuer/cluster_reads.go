@@ -38,7 +38,7 @@ func (c *call) buildSubject() *wire.Subject { return buildSubjectOf(&c.caller.Id
 
 func buildSubjectOf(identity *pki.Identity) *wire.Subject {
 	subject := &wire.Subject{Id: identity.ID, FirstIssuedS: identity.FirstIssuedUnix, RootSigned: identity.RootSigned}
-	subject.Groups = identity.Groups
+	subject.Groups, subject.OmittedGroups = identity.Groups, identity.OmittedGroups
 	for _, fingerprint := range identity.Fingerprints {
 		subject.Fingerprints = append(subject.Fingerprints, fingerprint[:])
 	}

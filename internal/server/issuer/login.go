@@ -46,7 +46,8 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrDenied, err)
 	}
 	validity := pki.NewValidity(c.now, c.settings.GetLoginCertificateLifetime(login.Rule), c.clockSkew)
-	chain, err := c.authority.IssueLogin(login.WorkloadName, message.Request.PublicKey, validity, login.Groups...)
+	chain, err := c.authority.IssuePartialLogin(
+		login.WorkloadName, message.Request.PublicKey, validity, login.Groups, login.OmittedGroups)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}

@@ -77,3 +77,34 @@ func (r *rule) allowsGroup(name string) bool {
 		return name == prefix || (isPrefix && strings.HasPrefix(name, prefix))
 	})
 }
+
+// listOmittedGroups returns the groups that login lacks, and that a rule of its provider yields without allowed_groups.
+// So neither that setting nor the choice of a role escapes a block.
+func (v *Verifier) listOmittedGroups(applied *rule, login *Login) (omitted []string) {
+	for _, other := range v.rules {
+		if !applied.hasSameProvider(other) || !other.mayMatchSubject(login.claims, applied.canShareNames(other)) {
+			continue
+		}
+		for _, template := range other.groupTemplates {
+			names, err := template.buildNames(login.claims)
+			if err != nil {
+				return []string{pki.AnyGroup}
+			}
+			omitted = append(omitted, names...)
+		}
+	}
+	slices.Sort(omitted)
+	return slices.DeleteFunc(slices.Compact(omitted), func(name string) bool { return slices.Contains(login.Groups, name) })
+}
+
+// mayMatchSubject reports whether claims satisfy the rule's bound claims. A subject can leave a claim out of its token,
+// so an absent one counts as satisfied if the rule yields the same workload.
+func (r *rule) mayMatchSubject(claims claimSet, isSameWorkload bool) bool {
+	for name, expected := range r.settings.BoundClaims {
+		isUnknown := claims.findClaim(name) == nil || claims.isDistributed(name)
+		if claims.checkClaim(name, expected) != nil && (!isUnknown || !isSameWorkload) {
+			return false
+		}
+	}
+	return true
+}

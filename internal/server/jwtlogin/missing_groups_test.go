@@ -5,8 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/server/jwtlogin/jwtlogintest"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A login without the person's groups would escape the blocks of those groups.
@@ -46,7 +47,7 @@ func TestTokenWithUnknownGroupsIsRefused(t *testing.T) {
 	}
 }
 
-// A block applies only to the groups in the certificate, and the issuer does not know which groups are blocked.
+// The issuer does not know which groups are blocked, so a login keeps them all. Only the rule's own match grants.
 func TestLoginKeepsGroupThatMayBeBlocked(t *testing.T) {
 	provider := jwtlogintest.NewProvider(t)
 	complete := provider.BuildRule("person")
@@ -56,17 +57,33 @@ func TestLoginKeepsGroupThatMayBeBlocked(t *testing.T) {
 	constant.Role, constant.Groups = "constant", []string{"staff"}
 	verifier := newTestVerifier(t, complete, filtered, constant)
 	token := provider.SignToken(claimMap{"groups": "contractors"})
-	listGroups := func(role string) []string {
+	logIn := func(token, role string) [2][]string {
 		login, err := verifier.VerifyToken(t.Context(), token, role)
 		require.NoError(t, err)
-		require.Contains(t, login.Groups, "staff")
-		return login.Groups
+		return [2][]string{login.Groups, append([]string{}, login.OmittedGroups...)}
 	}
-	require.Contains(t, listGroups(""), "contractors")
+	require.Equal(t, [2][]string{{"contractors", "staff"}, {}}, logIn(token, ""))
 	for _, role := range []string{filtered.Role, constant.Role} {
-		groups := listGroups(role)
-		knownbugtest.ExpectFailure(t, `{"staff"} does not contain "contractors"`, func(t require.TestingT) {
-			require.Contains(t, groups, "contractors", role)
-		})
+		require.Equal(t, [2][]string{{"staff"}, {"contractors"}}, logIn(token, role), role)
 	}
+	require.Equal(t, [2][]string{{"staff"}, {pki.AnyGroup}}, logIn(provider.SignToken(nil), constant.Role))
+	verifier = newTestVerifier(t, filtered)
+	require.Equal(t, [2][]string{{"staff"}, {"contractors"}}, logIn(token, ""))
+}
+
+func TestOmittedGroupsComeOnlyFromRulesThatMayMatchTheSubject(t *testing.T) {
+	provider := jwtlogintest.NewProvider(t)
+	buildRule := func(workload, group string, boundClaims claimMap) config.JWTLogin {
+		rule := provider.BuildRule(workload)
+		rule.Groups, rule.BoundClaims = []string{group}, boundClaims
+		return rule
+	}
+	foreign := jwtlogintest.NewProvider(t).BuildRule("foreign")
+	foreign.Groups = []string{"other-provider"}
+	verifier := newTestVerifier(t, buildRule("person", "own", claimMap{"team": "a"}), foreign,
+		buildRule("person", "other-team", claimMap{"team": "b"}), buildRule("job", "matching", claimMap{"team": "a"}),
+		buildRule("person", "withheld", claimMap{"site": "x"}), buildRule("job", "other-workload", claimMap{"site": "x"}))
+	login, err := verifier.VerifyToken(t.Context(), provider.SignToken(claimMap{"team": "a"}), "")
+	require.NoError(t, err)
+	require.Equal(t, []string{"matching", "withheld"}, login.OmittedGroups)
 }

@@ -39,6 +39,8 @@ type Login struct {
 	WorkloadName string
 	// Groups is sorted.
 	Groups []string
+	// OmittedGroups is sorted, and holds the subject's other groups. It has pki.AnyGroup if some of those are unknown.
+	OmittedGroups []string
 	// Subject is the claim sub.
 	Subject string
 
@@ -191,6 +193,7 @@ func (v *Verifier) VerifyToken(ctx context.Context, token, role string) (Login, 
 			if err := rule.completeLogin(ctx, token, &login); err != nil {
 				return Login{}, fmt.Errorf("%s: %w", rule.label, err)
 			}
+			login.OmittedGroups = v.listOmittedGroups(rule, &login)
 			return login, nil
 		}
 		// A later rule must not name the workload just because this one cannot be evaluated now. But another

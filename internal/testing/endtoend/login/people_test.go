@@ -97,6 +97,10 @@ func TestPersonLogsInWithBrowserOrDeviceAndRole(t *testing.T) {
 	requireResult(t, ann.logIn("--device", "--role", "on-call"), 0, "Groups: on-call")
 	cluster.RequireCommand(0, "namespace", "grant", "org1/default", "org1/people/ann@org1.example")
 	requireResult(t, readSecret(), 0, secretValue)
+	cluster.RequireCommand(0, "namespace", "block", "org1/default", "org1/heptad/group/sre")
+	requireResult(t, readSecret(), exitDenied, "")
+	cluster.RequireCommand(0, "namespace", "unblock", "org1/default", "org1/heptad/group/sre")
+	requireResult(t, readSecret(), 0, secretValue)
 
 	requireResult(t, ann.logIn("--role", "brief", "--json"), 0, `"id": "spiffe://org1.example/people/ann._at_.org1.example"`)
 	endtoend.WaitUntil(t, func() error {
