@@ -35,7 +35,8 @@ func (e *executor) revokeLastKey(record *wire.MembershipRecord, member int) wire
 }
 
 // listRevokedAuthorities returns the company's revoked fingerprints that may be those of a CA or an enrollment key:
-// verified ones first, and then the latest. Clients and offline verifiers have no state, so the epoch must tell them.
+// verified ones first, unproven ones last, and otherwise the latest. Clients and offline verifiers have no state, so
+// the epoch must tell them.
 func (e *executor) listRevokedAuthorities(company string) (fingerprints [][]byte) {
 	type revocation struct {
 		fingerprint []byte
@@ -50,6 +51,8 @@ func (e *executor) listRevokedAuthorities(company string) (fingerprints [][]byte
 			entry := revocation{fingerprint: bytes.Clone(key[len(start):]), sequence: record.Sequence}
 			if record.IsVerifiedAuthority {
 				entry.priority = 1
+			} else if record.IsUnproven {
+				entry.priority = -1
 			}
 			revocations = append(revocations, entry)
 		}

@@ -129,6 +129,23 @@ func TestStolenOperatorKeyCannotUnlistRevokedAuthority(t *testing.T) {
 	}
 }
 
+// A restore stores a revocation as the earlier rules did: without the mark of a verified CA.
+func TestUnmarkedAuthorityStaysListedAfterTheSwitch(t *testing.T) {
+	f := newFixture(t)
+	company := f.Companies[1]
+	authority, err := company.Root.IssueAuthority(company.GenerateKey(), pki.NewValidity(f.now, time.Hour, time.Minute))
+	require.NoError(t, err)
+	fingerprint := pki.ComputeFingerprint(authority.Certificate)
+	f.rules = rules.Base
+	f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeFingerprint(fingerprint))
+	f.rules = rules.Current
+	for index := range wire.MaxListedRevocationCount {
+		f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeFingerprint(wire.Digest{1, byte(index)}))
+	}
+	company.Issuer = authority
+	require.False(t, f.canVote(1, company.IssueInterimKey(f.revokeBothKeys(1), f.buildEpochClaim(), f.now)))
+}
+
 func TestMembersThatAwaitKeysCountAsVotersInSuspensions(t *testing.T) {
 	f := newFixture(t)
 	interim := f.Companies[1].IssueInterimKey(f.revokeBothKeys(1), f.buildEpochClaim(), f.now)

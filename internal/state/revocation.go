@@ -65,6 +65,7 @@ func (e *executor) revokeFingerprint(fingerprint wire.Digest, revoke *wire.Revok
 	isAuthority := e.isVerifiedAuthority(fingerprint, verifyCertificate)
 	isLeaf := revoke.IsLeaf && !isAuthority && e.rules.Has(rules.ImmediateKeyRevocation)
 	record := &wire.RevocationRecord{Sequence: e.head.Sequence, IsLeaf: isLeaf, IsVerifiedAuthority: isAuthority}
+	record.IsUnproven = !isAuthority && !isLeaf && e.rules.Has(rules.VerifiedAuthorities)
 	e.saveAccessRecord(key, record)
 	e.markCompanyDataKeysStale(company)
 	e.recordAdmissionChange()

@@ -2861,7 +2861,7 @@ type Subject struct {
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix. For the reader's own ID, 0 selects the reader's.
 	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`
 	Groups        []string               `protobuf:"bytes,100,rep,name=groups,proto3" json:"groups,omitempty"`
-	OmittedGroups []uint32               `protobuf:"fixed32,101,rep,packed,name=omitted_groups,json=omittedGroups,proto3" json:"omitted_groups,omitempty"` // pki.Identity.OmittedGroups.
+	OmittedGroups []uint32               `protobuf:"varint,101,rep,packed,name=omitted_groups,json=omittedGroups,proto3" json:"omitted_groups,omitempty"` // pki.Identity.OmittedGroups.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3984,7 +3984,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
 	"rootSigned\x12\x16\n" +
 	"\x06groups\x18d \x03(\tR\x06groups\x12%\n" +
-	"\x0eomitted_groups\x18e \x03(\aR\romittedGroups\"\xed\x01\n" +
+	"\x0eomitted_groups\x18e \x03(\rR\romittedGroups\"\xed\x01\n" +
 	"\n" +
 	"WrapsQuery\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12(\n" +

@@ -5,7 +5,6 @@
 package wire
 
 import (
-	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -6323,11 +6322,22 @@ func (m *Subject) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if len(m.OmittedGroups) > 0 {
-		for iNdEx := len(m.OmittedGroups) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.OmittedGroups[iNdEx]))
+		var pksize2 int
+		for _, num := range m.OmittedGroups {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedGroups)*4))
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OmittedGroups {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -8297,7 +8307,11 @@ func (m *Subject) SizeVT() (n int) {
 		}
 	}
 	if len(m.OmittedGroups) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OmittedGroups)*4)) + len(m.OmittedGroups)*4
+		l = 0
+		for _, e := range m.OmittedGroups {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15529,13 +15543,22 @@ func (m *Subject) UnmarshalVT(dAtA []byte) error {
 			m.Groups = append(m.Groups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 101:
-			if wireType == 5 {
+			if wireType == 0 {
 				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
 				m.OmittedGroups = append(m.OmittedGroups, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -15564,17 +15587,32 @@ func (m *Subject) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.OmittedGroups) == 0 {
 					m.OmittedGroups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
 					m.OmittedGroups = append(m.OmittedGroups, v)
 				}
 			} else {
@@ -24198,13 +24236,22 @@ func (m *Subject) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Groups = append(m.Groups, stringValue)
 			iNdEx = postIndex
 		case 101:
-			if wireType == 5 {
+			if wireType == 0 {
 				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
 				m.OmittedGroups = append(m.OmittedGroups, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -24233,17 +24280,32 @@ func (m *Subject) UnmarshalVTUnsafe(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.OmittedGroups) == 0 {
 					m.OmittedGroups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
 					m.OmittedGroups = append(m.OmittedGroups, v)
 				}
 			} else {

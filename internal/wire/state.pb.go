@@ -1390,6 +1390,7 @@ type RevocationRecord struct {
 	BeforeS             int64  `protobuf:"varint,11,opt,name=before_s,json=beforeS,proto3" json:"before_s,omitempty"`                                       // Of a cutoff.
 	IsLeaf              bool   `protobuf:"varint,15,opt,name=is_leaf,json=isLeaf,proto3" json:"is_leaf,omitempty"`                                          // Revoke.is_leaf.
 	IsVerifiedAuthority bool   `protobuf:"varint,16,opt,name=is_verified_authority,json=isVerifiedAuthority,proto3" json:"is_verified_authority,omitempty"` // Revoke.certificate was a CA or an enrollment certificate that the root has signed.
+	IsUnproven          bool   `protobuf:"varint,17,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`                              // The Revoke could have had such a certificate verified, and had none.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1459,6 +1460,13 @@ func (x *RevocationRecord) GetIsVerifiedAuthority() bool {
 	return false
 }
 
+func (x *RevocationRecord) GetIsUnproven() bool {
+	if x != nil {
+		return x.IsUnproven
+	}
+	return false
+}
+
 // SignerRecord is what a verified chain asserted.
 type SignerRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1471,7 +1479,7 @@ type SignerRecord struct {
 	FirstIssuedS  int64                  `protobuf:"varint,10,opt,name=first_issued_s,json=firstIssuedS,proto3" json:"first_issued_s,omitempty"` // pki.Identity.FirstIssuedUnix.
 	RootSigned    *RootSigned            `protobuf:"bytes,81,opt,name=root_signed,json=rootSigned,proto3" json:"root_signed,omitempty"`          // The state holds it only in a restored cluster.
 	Groups        []string               `protobuf:"bytes,100,rep,name=groups,proto3" json:"groups,omitempty"`
-	OmittedGroups []uint32               `protobuf:"fixed32,101,rep,packed,name=omitted_groups,json=omittedGroups,proto3" json:"omitted_groups,omitempty"` // pki.Identity.OmittedGroups, from rules revision 4.
+	OmittedGroups []uint32               `protobuf:"varint,101,rep,packed,name=omitted_groups,json=omittedGroups,proto3" json:"omitted_groups,omitempty"` // pki.Identity.OmittedGroups, from rules revision 4.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2025,14 +2033,16 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"is_removed\x18\x1e \x01(\bR\tisRemoved\x12+\n" +
 	"\x11revocation_number\x18\x1f \x01(\x04R\x10revocationNumber\x12?\n" +
 	"\x0erestored_trust\x18Q \x01(\v2\x18.heptad.v1.RestoredTrustR\rrestoredTrust\x126\n" +
-	"\x17scope_deletion_sequence\x18d \x01(\x04R\x15scopeDeletionSequence\"\xae\x01\n" +
+	"\x17scope_deletion_sequence\x18d \x01(\x04R\x15scopeDeletionSequence\"\xcf\x01\n" +
 	"\x10RevocationRecord\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06number\x18\n" +
 	" \x01(\x04R\x06number\x12\x19\n" +
 	"\bbefore_s\x18\v \x01(\x03R\abeforeS\x12\x17\n" +
 	"\ais_leaf\x18\x0f \x01(\bR\x06isLeaf\x122\n" +
-	"\x15is_verified_authority\x18\x10 \x01(\bR\x13isVerifiedAuthority\"\xcf\x02\n" +
+	"\x15is_verified_authority\x18\x10 \x01(\bR\x13isVerifiedAuthority\x12\x1f\n" +
+	"\vis_unproven\x18\x11 \x01(\bR\n" +
+	"isUnproven\"\xcf\x02\n" +
 	"\fSignerRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -2046,7 +2056,7 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\vroot_signed\x18Q \x01(\v2\x15.heptad.v1.RootSignedR\n" +
 	"rootSigned\x12\x16\n" +
 	"\x06groups\x18d \x03(\tR\x06groups\x12%\n" +
-	"\x0eomitted_groups\x18e \x03(\aR\romittedGroups\"`\n" +
+	"\x0eomitted_groups\x18e \x03(\rR\romittedGroups\"`\n" +
 	"\x0eResumedSession\x12/\n" +
 	"\x06signer\x18\x01 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x12\x1d\n" +
 	"\n" +

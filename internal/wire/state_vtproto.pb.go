@@ -454,6 +454,7 @@ func (m *RevocationRecord) CloneVT() *RevocationRecord {
 	r.BeforeS = m.BeforeS
 	r.IsLeaf = m.IsLeaf
 	r.IsVerifiedAuthority = m.IsVerifiedAuthority
+	r.IsUnproven = m.IsUnproven
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1296,6 +1297,9 @@ func (this *RevocationRecord) EqualVT(that *RevocationRecord) bool {
 		return false
 	}
 	if this.IsVerifiedAuthority != that.IsVerifiedAuthority {
+		return false
+	}
+	if this.IsUnproven != that.IsUnproven {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2785,6 +2789,18 @@ func (m *RevocationRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnproven {
+		i--
+		if m.IsUnproven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsVerifiedAuthority {
 		i--
 		if m.IsVerifiedAuthority {
@@ -2856,11 +2872,22 @@ func (m *SignerRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if len(m.OmittedGroups) > 0 {
-		for iNdEx := len(m.OmittedGroups) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.OmittedGroups[iNdEx]))
+		var pksize2 int
+		for _, num := range m.OmittedGroups {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedGroups)*4))
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OmittedGroups {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -3777,6 +3804,9 @@ func (m *RevocationRecord) SizeVT() (n int) {
 	if m.IsVerifiedAuthority {
 		n += 3
 	}
+	if m.IsUnproven {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3825,7 +3855,11 @@ func (m *SignerRecord) SizeVT() (n int) {
 		}
 	}
 	if len(m.OmittedGroups) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OmittedGroups)*4)) + len(m.OmittedGroups)*4
+		l = 0
+		for _, e := range m.OmittedGroups {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7248,6 +7282,26 @@ func (m *RevocationRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsVerifiedAuthority = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7553,13 +7607,22 @@ func (m *SignerRecord) UnmarshalVT(dAtA []byte) error {
 			m.Groups = append(m.Groups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 101:
-			if wireType == 5 {
+			if wireType == 0 {
 				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
 				m.OmittedGroups = append(m.OmittedGroups, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -7588,17 +7651,32 @@ func (m *SignerRecord) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.OmittedGroups) == 0 {
 					m.OmittedGroups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
 					m.OmittedGroups = append(m.OmittedGroups, v)
 				}
 			} else {
@@ -11672,6 +11750,26 @@ func (m *RevocationRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsVerifiedAuthority = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11992,13 +12090,22 @@ func (m *SignerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Groups = append(m.Groups, stringValue)
 			iNdEx = postIndex
 		case 101:
-			if wireType == 5 {
+			if wireType == 0 {
 				var v uint32
-				if (iNdEx + 4) > l {
-					return io.ErrUnexpectedEOF
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
 				m.OmittedGroups = append(m.OmittedGroups, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -12027,17 +12134,32 @@ func (m *SignerRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
 				if elementCount != 0 && len(m.OmittedGroups) == 0 {
 					m.OmittedGroups = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
-					if (iNdEx + 4) > l {
-						return io.ErrUnexpectedEOF
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
 					m.OmittedGroups = append(m.OmittedGroups, v)
 				}
 			} else {

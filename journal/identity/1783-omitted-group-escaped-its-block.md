@@ -15,6 +15,6 @@ If a claim is missing, or there are over 256, one digest stands for all groups o
 
 **Before the switch** nothing is possible: v0.4.0 must give the same verdicts. A key that has signed a write before the switch can write without its chain until that certificate expires.
 
-**Cost.** Up to 1.4 KB per certificate. With over about 150 digests, a session's resumption token is too large to be kept. A collision denies access with a probability of 6 in 100 million per blocked group.
+**Cost.** Up to 1.4 KB per certificate. A client keeps no resumption token of over 1 KiB, which many digests cause. With 256 of them, a collision denies access with a probability of 2^-24 per blocked group.
 
 **Tests.** `TestBlockCoversOmittedGroup` fails without the fix. `TestLoginKeepsGroupThatMayBeBlocked` now requires the group among the omitted ones, and `TestPersonLogsInWithBrowserOrDeviceAndRole` blocks one on real processes.

@@ -41,7 +41,7 @@ type Identity struct {
 	Fingerprints []wire.Digest
 	// Groups holds the names of the groups of a workload, which match grants to BuildGroupID.
 	Groups []string
-	// OmittedGroups holds the ComputeGroupDigest of each further group that the workload may be in. They match only blocks.
+	// OmittedGroups holds the ComputeGroupDigest of each further group that it may be in. They match only blocks.
 	OmittedGroups []uint32
 	// Interim is nil unless the leaf certifies an interim signing key.
 	Interim *InterimClaim

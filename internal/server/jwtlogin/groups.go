@@ -94,7 +94,8 @@ func (v *Verifier) listOmittedGroups(applied *rule, login *Login) (omitted []str
 		}
 	}
 	slices.Sort(omitted)
-	return slices.DeleteFunc(slices.Compact(omitted), func(name string) bool { return slices.Contains(login.Groups, name) })
+	isIncluded := func(name string) bool { return slices.Contains(login.Groups, name) }
+	return slices.DeleteFunc(slices.Compact(omitted), isIncluded)
 }
 
 // mayMatchSubject reports whether claims satisfy the rule's bound claims. A subject can leave a claim out of its token,
