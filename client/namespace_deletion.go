@@ -9,13 +9,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // DeleteNamespace deletes a namespace, or a scope inside one, with all its grants, blocks and data keys. It returns
 // ErrConflict if a key there has not been purged. A company's namespace "default" cannot be deleted.
-// It returns ErrRateLimited while about 30,000 of its keys have been purged within the last 10 minutes.
+// Under protocol version 1, it returns ErrRateLimited for 10 minutes after a purge of about 30,000 of its keys.
 func (s *Session) DeleteNamespace(ctx context.Context, namespace string) (WriteResult, error) {
 	return s.DeleteNamespaceWithTimeout(ctx, namespace, 0)
 }
@@ -29,6 +31,55 @@ func (s *Session) DeleteNamespaceWithTimeout(
 	if err != nil {
 		return WriteResult{}, err
 	}
+	return runWrites(ctx, func(ctx context.Context) (WriteResult, error) {
+		result, err := s.deleteScope(ctx, scope, batchTimeout)
+		if errors.Is(err, ErrTooMuchWork) { // Execution visits each purged key's tombstone.
+			if err = s.checkTombstones(ctx, scope, batchTimeout); err == nil {
+				result, err = s.deleteScope(ctx, scope, batchTimeout)
+			}
+		}
+		if errors.Is(err, ErrTooMuchWork) {
+			err = fmt.Errorf("%s: %w: too many of its keys were purged recently; repeat the deletion in 10 minutes",
+				scope, ErrRateLimited)
+		}
+		return result, err
+	})
+}
+
+// checkTombstones has the cluster visit the tombstones of scope in several writes, which no read shows, so that its
+// deletion need not. It returns ErrTooMuchWork under protocol version 1.
+func (s *Session) checkTombstones(ctx context.Context, scope string, batchTimeout time.Duration) error {
+	finder := s.newGapFinder(batchTimeout)
+	if err := finder.runBatch(ctx, func(ctx context.Context) error {
+		answer, err := s.readMembership(ctx)
+		if err == nil && !rules.SelectRevision(answer.Result.GetMembership().GetProtocolVersion()).Has(rules.EmptyRanges) {
+			return ErrTooMuchWork
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	check := buildScopeDeletion(scope)
+	check.GetDeleteScope().ChecksKeysOnly = true
+	payload := connpool.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{check}})}
+	for count := uint64(0); ; {
+		previousCount := count
+		err := finder.runBatch(ctx, func(ctx context.Context) error {
+			_, recorded, err := s.submitUntrackedRequest(ctx, payload)
+			for _, result := range recorded.GetOperations() {
+				count = result.Version
+			}
+			return cmp.Or(err, convertCode(recorded.GetCode(), scope))
+		})
+		// The count also stops rising if another deletion in the company has replaced the range.
+		if err != nil || count <= previousCount {
+			return err
+		}
+	}
+}
+
+// deleteScope is one attempt of DeleteNamespaceWithTimeout for a canonical scope.
+func (s *Session) deleteScope(ctx context.Context, scope string, batchTimeout time.Duration) (WriteResult, error) {
 	listContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
 	defer cancel()
 	name, err := operation.ParseScope(scope)
@@ -45,19 +96,12 @@ func (s *Session) DeleteNamespaceWithTimeout(
 	if err != nil {
 		return WriteResult{}, s.recordDenial(listContext, err, scope, buildScopeDeletion(scope))
 	}
-	return runWrites(ctx, func(ctx context.Context) (WriteResult, error) {
-		// The last transaction is never split, so a refusal of the deletion keeps as much as possible.
-		lastIndex := max(0, len(operations)-accessBatchSize)
-		if _, err := s.writeAccessBatches(ctx, operations[:lastIndex], batchTimeout); err != nil {
-			return WriteResult{}, err
-		}
-		result, err := s.writeAccessBatch(ctx, operations[lastIndex:], batchTimeout)
-		if errors.Is(err, ErrTooMuchWork) { // Execution visits each purged key's tombstone.
-			err = fmt.Errorf("%s: %w: too many of its keys were purged recently; repeat the deletion in 10 minutes",
-				scope, ErrRateLimited)
-		}
-		return result, err
-	})
+	// The last transaction is never split, so a refusal of the deletion keeps as much as possible.
+	lastIndex := max(0, len(operations)-accessBatchSize)
+	if _, err := s.writeAccessBatches(ctx, operations[:lastIndex], batchTimeout); err != nil {
+		return WriteResult{}, err
+	}
+	return s.writeAccessBatch(ctx, operations[lastIndex:], batchTimeout)
 }
 
 // buildDeletionSteps returns the removals of all grants in scope, and last its deletion. If it has more inner scopes

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -28,26 +29,53 @@ func (c *testCluster) executeForEachIndex(buildOperations func(index int) []*wir
 	}
 }
 
-func TestDeletionAfterManyPurgesSucceeds(t *testing.T) {
-	t.Parallel()
-	const namespace = "org1/purged"
-	c := startCluster(t)
-	owner := c.openOperator(0)
-	c.requireWritten(owner.CreateNamespace(c.ctx, namespace, buildGrants(3)...))
+const purgedNamespace = "org1/purged"
+
+// purgeManyKeys creates purgedNamespace with grants and excessiveRecordCount tombstones.
+func (c *testCluster) purgeManyKeys(owner *client.Session) {
+	c.requireWritten(owner.CreateNamespace(c.ctx, purgedNamespace, buildGrants(3)...))
 	c.executeForEachIndex(func(index int) []*wire.Operation {
-		key := fmt.Sprintf("%s/%d", namespace, index)
+		key := fmt.Sprintf("%s/%d", purgedNamespace, index)
 		return []*wire.Operation{
 			{Kind: &wire.Operation_UpdateMetadata{UpdateMetadata: &wire.UpdateMetadata{Key: key}}},
 			{Kind: &wire.Operation_Purge{Purge: &wire.Purge{Key: key}}},
 		}
 	})
-	before := c.describeNamespace(owner, namespace, "")
-	_, err := owner.DeleteNamespace(c.ctx, namespace)
+}
+
+// advanceTimeAtEachWrite lets the company earn work, which it does by log time.
+func (c *testCluster) advanceTimeAtEachWrite() {
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetWrite() != nil {
+			assert.NoError(c.t, c.ExecuteBlock(time.Second/4))
+		}
+		return reply
+	}, 0)
+}
+
+func TestDeletionAfterManyPurgesSucceeds(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	c.purgeManyKeys(owner)
+	c.advanceTimeAtEachWrite()
+	c.requireWritten(owner.DeleteNamespace(c.ctx, purgedNamespace))
+	require.Empty(t, c.describeNamespace(owner, purgedNamespace, ""))
+}
+
+func TestDeletionAfterManyPurgesSucceedsUnderProtocolVersion1(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	c.SetRules(rules.Base)
+	owner := c.openOperator(0)
+	c.purgeManyKeys(owner)
+	before := c.describeNamespace(owner, purgedNamespace, "")
+	_, err := owner.DeleteNamespace(c.ctx, purgedNamespace)
 	knownbugtest.ExpectFailure(t, `too many of its keys were purged recently`, func(t require.TestingT) {
 		require.NoError(t, err)
 	})
 	require.ErrorIs(t, err, client.ErrRateLimited)
-	require.Equal(t, before, c.describeNamespace(owner, namespace, ""))
+	require.Equal(t, before, c.describeNamespace(owner, purgedNamespace, ""))
 }
 
 func TestDeletionCoversManyInnerScopes(t *testing.T) {
@@ -64,12 +92,7 @@ func TestDeletionCoversManyInnerScopes(t *testing.T) {
 		return []*wire.Operation{{Kind: &wire.Operation_CreateScope{CreateScope: &wire.CreateScope{Scope: scope}}}}
 	})
 	c.requireWritten(owner.Grant(c.ctx, namespace+"/7/", buildGrants(1)...))
-	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
-		if request.GetWrite() != nil { // The company earns work by log time.
-			assert.NoError(t, c.ExecuteBlock(time.Second/4))
-		}
-		return reply
-	}, 0)
+	c.advanceTimeAtEachWrite()
 	c.requireWritten(owner.DeleteNamespace(c.ctx, namespace))
 	require.Empty(t, c.describeNamespace(owner, namespace, ""))
 }

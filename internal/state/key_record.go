@@ -168,6 +168,7 @@ func (e *executor) createKeyIfAbsent(key *mutableKey) {
 	}
 	key.record.IsTombstone, key.record.CreatedAtNs = false, e.head.TimeNs
 	e.addUsage(key.parsed.Company, computeRecordBytes(key.name), 1)
+	e.invalidateEmptyRange(key)
 }
 
 func (e *executor) saveKey(key *mutableKey) {

@@ -78,12 +78,13 @@ type companyAccount struct {
 // usageCounts holds the fields of a UsageRecord that the rollback of a transaction restores.
 type usageCounts struct {
 	byteCount, keyCount, tokenByteCount, revocationByteCount, reservedRevocationCount, tombstoneByteCount int64
+	emptyRange                                                                                            *wire.EmptyRange
 }
 
 func getUsageCounts(record *wire.UsageRecord) usageCounts {
 	return usageCounts{
 		record.ByteCount, record.KeyCount, record.TokenByteCount, record.RevocationByteCount, record.ReservedRevocationCount,
-		record.TombstoneByteCount,
+		record.TombstoneByteCount, record.EmptyRange,
 	}
 }
 
@@ -314,7 +315,7 @@ func (m *transactionMeter) restoreUsage() {
 		record, initial := account.record, account.initial
 		record.ByteCount, record.KeyCount, record.TokenByteCount = initial.byteCount, initial.keyCount, initial.tokenByteCount
 		record.RevocationByteCount, record.TombstoneByteCount = initial.revocationByteCount, initial.tombstoneByteCount
-		record.ReservedRevocationCount = initial.reservedRevocationCount
+		record.ReservedRevocationCount, record.EmptyRange = initial.reservedRevocationCount, initial.emptyRange
 	}
 }
 

@@ -78,7 +78,7 @@ func (r *recordReader) loadDeletion(namespace string) *wire.PurgeRecord {
 }
 
 // executeDeleteScope requires that all grants have been removed, so that the audit logs and a restore see each removal.
-func (e *executor) executeDeleteScope(remove *wire.DeleteScope) wire.Code {
+func (e *executor) executeDeleteScope(remove *wire.DeleteScope, result *wire.OperationResult) wire.Code {
 	if !e.rules.Has(rules.Scopes) {
 		return wire.Code_CODE_INVALID
 	}
@@ -92,6 +92,8 @@ func (e *executor) executeDeleteScope(remove *wire.DeleteScope) wire.Code {
 		return wire.Code_CODE_DENIED
 	case remove.Scope == name.Company+"/"+operation.DefaultNamespace:
 		return wire.Code_CODE_INVALID
+	case remove.ChecksKeysOnly:
+		return e.extendEmptyRange(remove.Scope, result)
 	}
 	scopes, code := e.listEmptyScopes(remove.Scope)
 	if code != wire.Code_CODE_OK {
@@ -120,25 +122,16 @@ func (e *executor) executeDeleteScope(remove *wire.DeleteScope) wire.Code {
 
 // listEmptyScopes returns a scope and those inside it, unless one of them has a key or a grant.
 func (e *executor) listEmptyScopes(scope string) (scopes []*namespaceAccess, code wire.Code) {
-	code = wire.Code_CODE_OK
 	workEnd := e.writes.workCount + maxTransactionWork
-	checkRecord := func(value []byte, isEmpty bool) bool {
-		e.writes.workCount += int64(1 + len(value)/recordBytesPerWork)
-		if !isEmpty {
-			code = wire.Code_CODE_SCOPE_NOT_EMPTY
-		} else if e.writes.workCount > workEnd {
-			code = wire.Code_CODE_TOO_MUCH_WORK
-		}
-		return code == wire.Code_CODE_OK
-	}
-	e.scanScope(tableKey, scope, "", func(key, value []byte) bool {
-		record := &wire.KeyRecord{}
-		return e.decodeRecord(key, value, record) && checkRecord(value, record.IsTombstone)
-	})
+	_, _, code = e.scanTombstones(scope, workEnd)
 	e.scanScope(tableNamespace, scope, "", func(key, value []byte) bool {
 		access := e.loadNamespaceAccess(string(key[1:]))
 		scopes = append(scopes, access)
-		return checkRecord(value, access != nil && len(access.record.Grants) == 0)
+		isEmpty := access != nil && len(access.record.Grants) == 0
+		if scopeCode := e.chargeEmptyRecord(value, isEmpty, workEnd); scopeCode != wire.Code_CODE_OK {
+			code = scopeCode
+		}
+		return code == wire.Code_CODE_OK
 	})
 	return scopes, code
 }

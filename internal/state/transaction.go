@@ -126,7 +126,7 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 	case *wire.Operation_CreateScope:
 		return e.executeCreateScope(kind.CreateScope, result)
 	case *wire.Operation_DeleteScope:
-		return e.executeDeleteScope(kind.DeleteScope)
+		return e.executeDeleteScope(kind.DeleteScope, result)
 	case *wire.Operation_SetGrant:
 		return e.executeSetGrant(kind.SetGrant, result)
 	case *wire.Operation_RemoveGrant:

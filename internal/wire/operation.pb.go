@@ -1199,10 +1199,12 @@ func (x *CreateScope) GetScope() string {
 
 // DeleteScope deletes a namespace or another scope with the scopes inside it, none of which may have a key or a grant.
 type DeleteScope struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Scope         string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Scope string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Deletes nothing, and extends the company's EmptyRange in scope. The result's version is its tombstone_count.
+	ChecksKeysOnly bool `protobuf:"varint,2,opt,name=checks_keys_only,json=checksKeysOnly,proto3" json:"checks_keys_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeleteScope) Reset() {
@@ -1240,6 +1242,13 @@ func (x *DeleteScope) GetScope() string {
 		return x.Scope
 	}
 	return ""
+}
+
+func (x *DeleteScope) GetChecksKeysOnly() bool {
+	if x != nil {
+		return x.ChecksKeysOnly
+	}
+	return false
 }
 
 // Grant gives access to workloads and operators.
@@ -2636,9 +2645,10 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x0fCreateNamespace\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"#\n" +
 	"\vCreateScope\x12\x14\n" +
-	"\x05scope\x18\x01 \x01(\tR\x05scope\"#\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\"M\n" +
 	"\vDeleteScope\x12\x14\n" +
-	"\x05scope\x18\x01 \x01(\tR\x05scope\"\xbc\x01\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12(\n" +
+	"\x10checks_keys_only\x18\x02 \x01(\bR\x0echecksKeysOnly\"\xbc\x01\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x19\n" +
 	"\bcan_read\x18\x02 \x01(\bR\acanRead\x12\x1b\n" +

@@ -467,6 +467,7 @@ func (m *DeleteScope) CloneVT() *DeleteScope {
 	}
 	r := new(DeleteScope)
 	r.Scope = m.Scope
+	r.ChecksKeysOnly = m.ChecksKeysOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1833,6 +1834,9 @@ func (this *DeleteScope) EqualVT(that *DeleteScope) bool {
 		return false
 	}
 	if this.Scope != that.Scope {
+		return false
+	}
+	if this.ChecksKeysOnly != that.ChecksKeysOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3689,6 +3693,16 @@ func (m *DeleteScope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChecksKeysOnly {
+		i--
+		if m.ChecksKeysOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Scope) > 0 {
 		i -= len(m.Scope)
 		copy(dAtA[i:], m.Scope)
@@ -5391,6 +5405,9 @@ func (m *DeleteScope) SizeVT() (n int) {
 	l = len(m.Scope)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChecksKeysOnly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8299,6 +8316,26 @@ func (m *DeleteScope) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Scope = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksKeysOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksKeysOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13504,6 +13541,26 @@ func (m *DeleteScope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Scope = stringValue
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChecksKeysOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChecksKeysOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

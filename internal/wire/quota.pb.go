@@ -312,6 +312,7 @@ type UsageRecord struct {
 	TombstoneByteCount      int64           `protobuf:"varint,40,opt,name=tombstone_byte_count,json=tombstoneByteCount,proto3" json:"tombstone_byte_count,omitempty"`                // Of tombstones and their timers, from rules revision 4 on.
 	WorkloadTransient       *TransientUsage `protobuf:"bytes,41,opt,name=workload_transient,json=workloadTransient,proto3" json:"workload_transient,omitempty"`
 	OperatorTransient       *TransientUsage `protobuf:"bytes,42,opt,name=operator_transient,json=operatorTransient,proto3" json:"operator_transient,omitempty"`
+	EmptyRange              *EmptyRange     `protobuf:"bytes,90,opt,name=empty_range,json=emptyRange,proto3" json:"empty_range,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -465,6 +466,74 @@ func (x *UsageRecord) GetOperatorTransient() *TransientUsage {
 	return nil
 }
 
+func (x *UsageRecord) GetEmptyRange() *EmptyRange {
+	if x != nil {
+		return x.EmptyRange
+	}
+	return nil
+}
+
+// EmptyRange states that scope has no key up to last_name. The creation of a key in scope removes it.
+type EmptyRange struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Scope          string                 `protobuf:"bytes,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	LastName       string                 `protobuf:"bytes,2,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
+	TombstoneCount uint64                 `protobuf:"varint,3,opt,name=tombstone_count,json=tombstoneCount,proto3" json:"tombstone_count,omitempty"` // That its checks have visited.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *EmptyRange) Reset() {
+	*x = EmptyRange{}
+	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptyRange) ProtoMessage() {}
+
+func (x *EmptyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptyRange.ProtoReflect.Descriptor instead.
+func (*EmptyRange) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EmptyRange) GetScope() string {
+	if x != nil {
+		return x.Scope
+	}
+	return ""
+}
+
+func (x *EmptyRange) GetLastName() string {
+	if x != nil {
+		return x.LastName
+	}
+	return ""
+}
+
+func (x *EmptyRange) GetTombstoneCount() uint64 {
+	if x != nil {
+		return x.TombstoneCount
+	}
+	return 0
+}
+
 // TransientUsage holds the log times at which the token buckets for outcomes and changes are full again.
 type TransientUsage struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +545,7 @@ type TransientUsage struct {
 
 func (x *TransientUsage) Reset() {
 	*x = TransientUsage{}
-	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	mi := &file_heptad_v1_quota_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +557,7 @@ func (x *TransientUsage) String() string {
 func (*TransientUsage) ProtoMessage() {}
 
 func (x *TransientUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_quota_proto_msgTypes[5]
+	mi := &file_heptad_v1_quota_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +570,7 @@ func (x *TransientUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransientUsage.ProtoReflect.Descriptor instead.
 func (*TransientUsage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{5}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TransientUsage) GetSavedRefillTimeNs() int64 {
@@ -529,7 +598,7 @@ type WorkCredit struct {
 
 func (x *WorkCredit) Reset() {
 	*x = WorkCredit{}
-	mi := &file_heptad_v1_quota_proto_msgTypes[6]
+	mi := &file_heptad_v1_quota_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +610,7 @@ func (x *WorkCredit) String() string {
 func (*WorkCredit) ProtoMessage() {}
 
 func (x *WorkCredit) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_quota_proto_msgTypes[6]
+	mi := &file_heptad_v1_quota_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +623,7 @@ func (x *WorkCredit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkCredit.ProtoReflect.Descriptor instead.
 func (*WorkCredit) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_quota_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WorkCredit) GetCreditNs() int64 {
@@ -597,7 +666,7 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\tkey_count\x18\x03 \x01(\x03R\bkeyCount\x122\n" +
 	"\x15revocation_byte_count\x18\n" +
 	" \x01(\x03R\x13revocationByteCount\x120\n" +
-	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xf8\x06\n" +
+	"\x14max_revocation_bytes\x18\v \x01(\x03R\x12maxRevocationBytes\"\xb0\a\n" +
 	"\vUsageRecord\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.heptad.v1.QuotaR\x05quota\x12\x1d\n" +
@@ -616,7 +685,14 @@ const file_heptad_v1_quota_proto_rawDesc = "" +
 	"\x10purge_byte_count\x18  \x01(\x03R\x0epurgeByteCount\x120\n" +
 	"\x14tombstone_byte_count\x18( \x01(\x03R\x12tombstoneByteCount\x12H\n" +
 	"\x12workload_transient\x18) \x01(\v2\x19.heptad.v1.TransientUsageR\x11workloadTransient\x12H\n" +
-	"\x12operator_transient\x18* \x01(\v2\x19.heptad.v1.TransientUsageR\x11operatorTransient\"v\n" +
+	"\x12operator_transient\x18* \x01(\v2\x19.heptad.v1.TransientUsageR\x11operatorTransient\x126\n" +
+	"\vempty_range\x18Z \x01(\v2\x15.heptad.v1.EmptyRangeR\n" +
+	"emptyRange\"h\n" +
+	"\n" +
+	"EmptyRange\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x1b\n" +
+	"\tlast_name\x18\x02 \x01(\tR\blastName\x12'\n" +
+	"\x0ftombstone_count\x18\x03 \x01(\x04R\x0etombstoneCount\"v\n" +
 	"\x0eTransientUsage\x12/\n" +
 	"\x14saved_refill_time_ns\x18\x01 \x01(\x03R\x11savedRefillTimeNs\x123\n" +
 	"\x16refused_refill_time_ns\x18\x02 \x01(\x03R\x13refusedRefillTimeNs\"E\n" +
@@ -637,29 +713,31 @@ func file_heptad_v1_quota_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_quota_proto_rawDescData
 }
 
-var file_heptad_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_heptad_v1_quota_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_heptad_v1_quota_proto_goTypes = []any{
 	(*Quota)(nil),          // 0: heptad.v1.Quota
 	(*SetQuota)(nil),       // 1: heptad.v1.SetQuota
 	(*QuotaQuery)(nil),     // 2: heptad.v1.QuotaQuery
 	(*QuotaStatus)(nil),    // 3: heptad.v1.QuotaStatus
 	(*UsageRecord)(nil),    // 4: heptad.v1.UsageRecord
-	(*TransientUsage)(nil), // 5: heptad.v1.TransientUsage
-	(*WorkCredit)(nil),     // 6: heptad.v1.WorkCredit
+	(*EmptyRange)(nil),     // 5: heptad.v1.EmptyRange
+	(*TransientUsage)(nil), // 6: heptad.v1.TransientUsage
+	(*WorkCredit)(nil),     // 7: heptad.v1.WorkCredit
 }
 var file_heptad_v1_quota_proto_depIdxs = []int32{
 	0, // 0: heptad.v1.SetQuota.quota:type_name -> heptad.v1.Quota
 	0, // 1: heptad.v1.QuotaStatus.quota:type_name -> heptad.v1.Quota
 	0, // 2: heptad.v1.UsageRecord.quota:type_name -> heptad.v1.Quota
-	6, // 3: heptad.v1.UsageRecord.workload_credit:type_name -> heptad.v1.WorkCredit
-	6, // 4: heptad.v1.UsageRecord.operator_credit:type_name -> heptad.v1.WorkCredit
-	5, // 5: heptad.v1.UsageRecord.workload_transient:type_name -> heptad.v1.TransientUsage
-	5, // 6: heptad.v1.UsageRecord.operator_transient:type_name -> heptad.v1.TransientUsage
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 3: heptad.v1.UsageRecord.workload_credit:type_name -> heptad.v1.WorkCredit
+	7, // 4: heptad.v1.UsageRecord.operator_credit:type_name -> heptad.v1.WorkCredit
+	6, // 5: heptad.v1.UsageRecord.workload_transient:type_name -> heptad.v1.TransientUsage
+	6, // 6: heptad.v1.UsageRecord.operator_transient:type_name -> heptad.v1.TransientUsage
+	5, // 7: heptad.v1.UsageRecord.empty_range:type_name -> heptad.v1.EmptyRange
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_quota_proto_init() }
@@ -673,7 +751,7 @@ func file_heptad_v1_quota_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_quota_proto_rawDesc), len(file_heptad_v1_quota_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,6 +23,7 @@ var fieldFeatures = map[protoreflect.FullName]Feature{
 	"heptad.v1.Put.scope_length":                       Scopes,
 	"heptad.v1.Put.keeps_versions":                     Scopes,
 	"heptad.v1.Put.repeats_value":                      ValueCreationTimes,
+	"heptad.v1.DeleteScope.checks_keys_only":           EmptyRanges,
 	"heptad.v1.InstallDataKey.fallbacks":               FallbackInstalls,
 	"heptad.v1.Grant.permissions":                      ExtendedGrants,
 	"heptad.v1.Grant.expires_at_ns":                    ExtendedGrants,

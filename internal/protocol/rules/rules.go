@@ -162,6 +162,8 @@ const (
 	SingleReplacement = Feature(Revision4)
 	// OmittedGroups: the block of a group also covers a member whose certificate omits that group.
 	OmittedGroups = Feature(Revision4)
+	// EmptyRanges: the check that a scope has no key can span transactions.
+	EmptyRanges = Feature(Revision4)
 	// RetainedExpiry: an undelete can keep an explicit expiry that has passed.
 	RetainedExpiry = Feature(Revision4)
 	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.
