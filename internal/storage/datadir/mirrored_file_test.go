@@ -67,3 +67,34 @@ func TestKeyMirrorHasNameThatEarlierReleasesErase(t *testing.T) {
 		require.True(t, strings.HasSuffix(name, ".key") || strings.HasSuffix(name, ".tmp"), name)
 	}
 }
+
+// A misdirected write leaves a valid file with the content of another key file.
+func TestKeyFileWithContentOfAnotherKeyIsRepairedFromItsMirror(t *testing.T) {
+	disk, damagedKey, otherKey := vfs.NewMem(), buildSigningKey(1), buildSigningKey(2)
+	directory := openDirectory(t, disk)
+	require.NoError(t, directory.SaveSigningKey(damagedKey))
+	require.NoError(t, directory.SaveSigningKey(otherKey))
+	expectedKeys, err := directory.LoadSigningKeys()
+	require.NoError(t, err)
+	damagedPath := directory.getKeyPath(damagedKey.PrivateKey[ed25519.SeedSize:])
+	otherContent, err := diskfile.ReadFile(disk, directory.getKeyPath(otherKey.PrivateKey[ed25519.SeedSize:]))
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
+	require.NoError(t, diskfile.WriteFileAtomically(disk, damagedPath, otherContent))
+
+	directory = openDirectory(t, disk)
+	actualKeys, err := directory.LoadSigningKeys()
+	require.NoError(t, err)
+	damagedPaths, err := directory.ScrubFiles()
+	require.NoError(t, err)
+	require.Equal(t, []string{damagedPath}, damagedPaths)
+	require.Equal(t, expectedKeys, actualKeys)
+	keyDirectory := directory.joinPath(keyDirectoryName)
+	require.Len(t, disktest.FindFilesContaining(t, disk, keyDirectory, damagedKey.PrivateKey.Seed()), 2)
+
+	for _, path := range []string{damagedPath, damagedPath + mirrorSuffix} {
+		require.NoError(t, diskfile.WriteFileAtomically(disk, path, otherContent))
+	}
+	_, err = directory.LoadSigningKeys()
+	require.ErrorIs(t, err, diskfile.ErrCorrupt)
+}

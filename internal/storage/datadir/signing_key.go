@@ -103,6 +103,10 @@ func (d *Directory) listKeyFiles() (keyPaths, temporaryPaths []string, err error
 func (d *Directory) readSigningKey(path string) (key SigningKey, data []byte, err error) {
 	data, err = d.readMirroredFile(path, func(content []byte) (err error) {
 		key, err = decodeSigningKey(content)
+		// A misdirected write of another key file passes the checksum.
+		if err == nil && path != d.getKeyPath(key.PrivateKey[ed25519.SeedSize:]) {
+			return fmt.Errorf("%w: the key does not match the file name", diskfile.ErrCorrupt)
+		}
 		return err
 	})
 	return key, data, err
