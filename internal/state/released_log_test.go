@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // recordedLog holds blocks that a release executed, with what it computed. No later build can regenerate it.
@@ -27,7 +28,17 @@ type recordedLog struct {
 		StateDigest string `json:"state_digest"`
 		// RecordsDigest, if recorded, is a prefix of computeRecordsDigest after the block.
 		RecordsDigest []byte
+		// Answers, if recorded, are from the state after the block.
+		Answers []recordedAnswer
 	}
+	// Readers holds membership.Identity values as JSON, and Queries encoded wire.Query messages.
+	Readers, Queries [][]byte
+}
+
+type recordedAnswer struct {
+	ReaderIndex, QueryIndex int
+	// Summary has the code, and what the answers of a quorum must agree in (R3).
+	Summary string
 }
 
 func (l *recordedLog) requireSameExecution(t *testing.T) {
@@ -50,7 +61,24 @@ func (l *recordedLog) requireSameExecution(t *testing.T) {
 		if checkpoint != nil {
 			require.Equal(t, expected.StateDigest, checkpoint.Digest.String(), message)
 		}
+		for _, answer := range expected.Answers {
+			l.requireSameAnswer(t, machine, answer)
+		}
 	}
+}
+
+func (l *recordedLog) requireSameAnswer(t *testing.T, machine *Machine, expected recordedAnswer) {
+	reader, query := &membership.Identity{}, &wire.Query{}
+	require.NoError(t, json.Unmarshal(l.Readers[expected.ReaderIndex], reader))
+	require.NoError(t, query.UnmarshalVT(l.Queries[expected.QueryIndex]))
+	answer, err := machine.Read(reader, query, mvcc.Latest)
+	require.NoError(t, err)
+	result := &wire.QueryResult{}
+	require.NoError(t, result.UnmarshalVT(answer.Result))
+	actual := fmt.Sprintf("%s digest=%x last_change=%d", result.Code, answer.ResultDigest[:4], answer.LastChange)
+	require.Equal(t, expected.Summary, actual,
+		"the answer under a released revision changed: sequence=%d reader=%s query={%v} result={%v}",
+		answer.ExecutedSequence, reader.ID, query, result)
 }
 
 // computeRecordsDigest hashes the audit entries of execution and all records of machine.
@@ -79,7 +107,17 @@ func TestLogOfRevision1WithClockStepsReplaysToItsDigests(t *testing.T) {
 // v0.3.0 executed these logs. Each is named after the test of that release which built it. DirectedOperations adds
 // random transactions, revocations of last keys and CAs, rotations, a removal, and weeks of log time.
 func TestLogsOfThirdReleaseReplayToTheirDigests(t *testing.T) {
-	file, err := os.Open("testdata/released-3-logs.gob.zst")
+	replayRecordedLogs(t, "testdata/released-3-logs.gob.zst")
+}
+
+// v0.4.0 executed these logs of its own and later tests under revision 3, and answered their queries and random pairs
+// of their readers and queries. Until the switch, its replicas and later ones must form quorums of equal answers.
+func TestLogsOfFourthReleaseReplayToTheirDigestsAndAnswers(t *testing.T) {
+	replayRecordedLogs(t, "testdata/released-4-logs.gob.zst")
+}
+
+func replayRecordedLogs(t *testing.T, path string) {
+	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	decoder, err := zstd.NewReader(file)
