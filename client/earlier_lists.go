@@ -9,18 +9,42 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// checkEarlierLists refuses a change after which a list before the current one would have a quorum again: of the voters
-// that may not have left it, those that were removed or got a new root since, and f Byzantine ones (M9). The hand-over
-// (M2) covers only the current list. Ending a voter that has not left adds nothing, so it is never refused.
+// checkEarlierLists refuses a change after which a list before next would have a quorum again: of the voters that may
+// not have left it, those that were removed or got a new root since, and f Byzantine ones (M9). No approval precedes a
+// promotion, so all candidates count as promoted. Ending a voter that has not left is never refused.
 func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epoch, next *membership.MemberList) error {
-	isEnded := func(member int) bool { return current.IsVoterEnded(member, next) }
-	isHarmless := next.GetFaultCount() <= current.GetFaultCount() && !slices.ContainsFunc(current.GetVoters(), isEnded)
+	unchanged, err := predictPromotions(current.MemberList)
+	if err != nil {
+		return err
+	}
+	if next, err = predictPromotions(next); err != nil {
+		return err
+	}
+	isEnded := func(member int) bool { return unchanged.IsVoterEnded(member, next) }
+	isHarmless := next.GetFaultCount() <= unchanged.GetFaultCount() && !slices.ContainsFunc(unchanged.GetVoters(), isEnded)
 	if isHarmless || current.Version == 0 {
 		return nil
 	}
 	statuses, err := s.fetchStatuses(ctx, prefetchTimeout)
 	if err != nil {
 		return err
+	}
+	checkList := func(earlier *membership.MemberList, lagging []int) error {
+		before, after := earlier.CountPossibleVoters(lagging, unchanged), earlier.CountPossibleVoters(lagging, next)
+		if len(lagging) > 0 && after > before && after >= earlier.GetQuorumSize() {
+			return newLaggingVotersError(earlier, lagging)
+		}
+		return nil
+	}
+	// The hand-over (M2) covers the current list only if no promotion is pending.
+	if unchanged != current.MemberList {
+		isFollowing := func(member int) bool {
+			return statuses[member].Err == nil && statuses[member].Report.GetEpoch()+1 >= current.Number
+		}
+		stopped := slices.DeleteFunc(slices.Clone(current.GetVoters()), isFollowing)
+		if err := checkList(current.MemberList, stopped); err != nil {
+			return err
+		}
 	}
 	lagging := slices.Clone(current.GetVoters())
 	for later := current; later.Version > 0 && len(lagging) > 0; {
@@ -34,24 +58,24 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 			hasRotated := len(keys.ActiveKey) > 0 && keys.Generation > first.GetMemberKeys(member).Generation+1
 			return !last.IsVoter(member) || hasRotated || statuses[member].Report.GetEpoch() >= first.Number
 		})
-		before, after := last.CountPossibleVoters(lagging, current.MemberList), last.CountPossibleVoters(lagging, next)
-		if len(lagging) > 0 && after > before && after >= last.GetQuorumSize() {
-			return newLaggingVotersError(last.MemberList, lagging)
+		if err := checkList(last.MemberList, lagging); err != nil {
+			return err
 		}
 		later = last
 	}
 	return nil
 }
 
-// predictPromotion returns the list in which candidate votes. It refuses a second pending replacement.
-func predictPromotion(members *membership.MemberList, candidate int) (*membership.MemberList, error) {
-	if other := members.FindConcurrentReplacement(candidate); other != nil {
-		return nil, fmt.Errorf("%w: %s has yet to replace %s; wait for that, or remove that candidate",
-			ErrConflict, other.Name, other.ReplacedCompany)
-	}
-	next, err := members.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(candidate)})
-	if err != nil {
-		return nil, newInvalidError(err)
+// predictPromotions returns the list in which all candidates vote, which is members if it has none.
+func predictPromotions(members *membership.MemberList) (next *membership.MemberList, err error) {
+	next = members
+	for member := range members.Members {
+		if !members.IsCandidate(member) {
+			continue
+		}
+		if next, err = next.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(member)}); err != nil {
+			return nil, newInvalidError(err)
+		}
 	}
 	return next, nil
 }

@@ -161,8 +161,9 @@ func (s *Session) checkChange(ctx context.Context, epoch *membership.Epoch, chan
 			return newInvalidError(err)
 		}
 		if added := change.decode().GetAddMember(); added != nil {
-			if next, err = predictPromotion(next, next.FindMember(added.Member.Name)); err != nil {
-				return err
+			if other := next.FindConcurrentReplacement(next.FindMember(added.Member.Name)); other != nil {
+				return fmt.Errorf("%w: %s has yet to replace %s; wait for that, or remove that candidate",
+					ErrConflict, other.Name, other.ReplacedCompany)
 			}
 		}
 		return s.checkEarlierLists(ctx, epoch, next)

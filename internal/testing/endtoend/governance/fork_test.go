@@ -127,15 +127,48 @@ func TestM9RemovalGivesNoEarlierListItsQuorumBack(t *testing.T) {
 
 	// Two rotations prove that org5 has caught up, although it is down again.
 	c.startCompanies(4)
+	c.rotateTwice(4)
+	c.stopCompanies(4)
+	c.RequireCommand(0, "member", "remove", "org7")
+}
+
+// rotateTwice requires a member that has its first keys.
+func (c *cluster) rotateTwice(member int) {
 	for generation := range uint64(2) {
-		c.WaitUntilServing(4)
-		c.RequireCommand(4, "member", "rotate")
-		c.WaitForMembers("new keys", []int{4}, func(_ int, status client.MemberStatus) bool {
+		c.WaitUntilServing(member)
+		c.RequireCommand(member, "member", "rotate")
+		c.WaitForMembers("new keys", []int{member}, func(_ int, status client.MemberStatus) bool {
 			return status.KeyGeneration > generation
 		})
 	}
-	c.stopCompanies(4)
-	c.RequireCommand(0, "member", "remove", "org7")
+}
+
+func TestM9RemovalCountsPendingCandidates(t *testing.T) {
+	c := startCluster(t, endtoend.Options{})
+	c.stopCompanies(6)
+	c.addNewCompany()
+	pending, err := c.AddCompany()
+	require.NoError(t, err)
+	c.approveAddition(pending.Index, "--replace", "org1")
+
+	// After the promotion, org1, org2, org7 and two Byzantine members would be five of the first seven.
+	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org2"), "[org7]")
+	for _, company := range []string{"org7", "org1", pending.Name} {
+		c.RequireCommand(2, "member", "remove", company)
+	}
+}
+
+func TestM9RemovalBesideCandidateCountsStoppedVoters(t *testing.T) {
+	c := startCluster(t, endtoend.Options{})
+	c.addNewCompany()
+	pending, err := c.AddCompany()
+	require.NoError(t, err)
+	c.approveAddition(pending.Index, "--replace", "org1")
+	c.rotateTwice(5) // These have left every list but the current one.
+	c.rotateTwice(6)
+	c.stopCompanies(5, 6)
+	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org2"), "[org6 org7]")
+	c.RequireCommand(2, "member", "remove", "org7")
 }
 
 func TestM9SecondReplacementWaitsForTheFirst(t *testing.T) {
