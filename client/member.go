@@ -25,7 +25,8 @@ func (s *Session) RotateMember(ctx context.Context) (WriteResult, error) {
 }
 
 // RevokeMemberKey revokes the signing key with which any company's replica votes at the call, also its last one or an
-// interim key. It returns ErrNotFound for a member without a key.
+// interim key. If a pair that the replica had already prepared is installed meanwhile, it revokes that pair's
+// active key too. It returns ErrNotFound for a member without a key.
 func (s *Session) RevokeMemberKey(ctx context.Context, company string) (WriteResult, error) {
 	answer, err := s.readMembership(ctx)
 	if err != nil {
@@ -39,9 +40,43 @@ func (s *Session) RevokeMemberKey(ctx context.Context, company string) (WriteRes
 	if !membership.CanVote(keys) {
 		return WriteResult{}, fmt.Errorf("%s: active signing key %w in epoch %d", company, ErrNotFound, answer.Epoch.Number)
 	}
-	return s.sendRevokeKey(ctx, company, &wire.RevokeKey{
+	result, err := s.sendRevokeKey(ctx, company, &wire.RevokeKey{
 		Member: uint32(member), PublicKey: keys.ActiveKey, BarrierDigest: keys.AwaitedKey.GetBarrierDigest(),
 	})
+	if err != nil || len(keys.StandbyKey) == 0 { // The revocation of a last key can end the quorum for a read.
+		return result, err
+	}
+	if err := s.revokeOvertakingKey(ctx, company, member, keys.Generation, result); err != nil {
+		return result, fmt.Errorf("%w: the key of %s is revoked, but a pair from before that may be in force; "+
+			"repeat the revocation: %v", ErrOutcomeUnknown, company, err)
+	}
+	return result, nil
+}
+
+// revokeOvertakingKey revokes the active key of the pair after generation, if that pair was installed by the end of the
+// block of revocation. Any later pair was requested after the read of generation.
+func (s *Session) revokeOvertakingKey(
+	ctx context.Context, company string, member int, generation uint64, revocation WriteResult,
+) error {
+	record, err := s.readEpoch(ctx, &wire.EpochQuery{})
+	if err != nil {
+		return err
+	}
+	keys := record.GetMemberKeys(member)
+	if keys.Generation != generation+1 || len(keys.StandbyKey) == 0 {
+		return nil
+	}
+	if record.ParentSequence > revocation.Sequence {
+		number := revocation.Receipt.GetInfo().Epoch + 1
+		if record, err = s.readEpoch(ctx, &wire.EpochQuery{Number: &number}); err != nil {
+			return err
+		}
+	}
+	if record.GetMemberKeys(member).Generation == generation {
+		return nil // The pair answers the revocation.
+	}
+	_, err = s.sendRevokeKey(ctx, company, &wire.RevokeKey{Member: uint32(member), PublicKey: keys.ActiveKey})
+	return err
 }
 
 func (s *Session) sendRevokeKey(ctx context.Context, company string, revoke *wire.RevokeKey) (WriteResult, error) {
