@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -19,10 +20,12 @@ func (s *Session) RevokeWorkloadsIssuedBefore(ctx context.Context, cutoff time.T
 	return s.writeCutoff(ctx, "workloads", cutoff, &wire.Revoke{WorkloadsBeforeS: roundUpToSeconds(cutoff)})
 }
 
-// RevokeOperatorsIssuedBefore is RevokeWorkloadsIssuedBefore for operators. It returns ErrDenied if cutoff covers the
-// session's own certificate.
+// RevokeOperatorsIssuedBefore is RevokeWorkloadsIssuedBefore for the operators that a root has created before cutoff.
+// It returns ErrDenied if cutoff covers the session's own certificate.
 func (s *Session) RevokeOperatorsIssuedBefore(ctx context.Context, cutoff time.Time) (WriteResult, error) {
-	result, err := s.writeCutoff(ctx, "operators", cutoff, &wire.Revoke{OperatorsBeforeS: roundUpToSeconds(cutoff)})
+	// The cluster compares the NotBefore of an operator's first certificate, which a root has backdated.
+	beforeS := max(1, roundUpToSeconds(cutoff.Add(-restore.RootBackdating)))
+	result, err := s.writeCutoff(ctx, "operators", cutoff, &wire.Revoke{OperatorsBeforeS: beforeS})
 	if errors.Is(err, ErrDenied) {
 		err = fmt.Errorf("%w; use an operator that `heptad company create-operator` has created after that time", err)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 )
@@ -28,11 +29,25 @@ func TestCutoffEndsOnlyEarlierEnrollments(t *testing.T) {
 		_, err := owner.RevokeWorkloadsIssuedBefore(c.ctx, cutoff)
 		require.ErrorIs(t, err, client.ErrInvalid)
 	}
-	_, err := owner.RevokeOperatorsIssuedBefore(c.ctx, time.Now())
-	require.ErrorIs(t, err, client.ErrDenied)
 
 	c.requireWritten(owner.RevokeWorkloadsIssuedBefore(c.ctx, time.Now().Add(-10*time.Minute)))
-	_, err = earlier.Get(c.ctx, testKey)
+	_, err := earlier.Get(c.ctx, testKey)
 	require.ErrorIs(t, err, client.ErrDenied)
 	c.requireValue(later, "value")
+}
+
+func TestCutoffEndsOnlyEarlierOperators(t *testing.T) {
+	c := startCluster(t)
+	createOperator := func(name string, age time.Duration) *client.Session {
+		validity := pki.NewValidity(time.Now().Add(-age), age+time.Hour, provisioning.MaxCreationSpread)
+		pair, err := c.Companies[0].Root.IssueKeyPair(pki.RoleOperator, name, c.Companies[0].GenerateKey(), validity)
+		require.NoError(t, err)
+		return c.openSession(0, client.Credential{PrivateKey: pair.PrivateKey, Chain: pair.Chain.Certificates})
+	}
+	earlier, later, signer := createOperator("a", time.Hour), createOperator("b", time.Minute), createOperator("c", 0)
+	_, err := earlier.RevokeOperatorsIssuedBefore(c.ctx, time.Now().Add(-10*time.Minute))
+	require.ErrorIs(t, err, client.ErrDenied)
+	c.requireWritten(signer.RevokeOperatorsIssuedBefore(c.ctx, time.Now().Add(-10*time.Minute)))
+	require.ErrorIs(t, earlier.CheckAdmission(c.ctx), client.ErrDenied)
+	require.NoError(t, later.CheckAdmission(c.ctx))
 }

@@ -16,9 +16,9 @@ func newRevokeIssuedBeforeCommand() *cobra.Command {
 		Long: `Permanently revoke your company's certificates whose enrollment or login preceded TIME, with all their
 renewals. Their names can enroll or log in again. This also works when revocations fill their quota.
 
-TIME is a time in RFC 3339 or a duration before now. Certificates are backdated by the allowed clock skew, 30s by
-default, so one that was issued that long after TIME is revoked too. So is any that v0.3.0 or earlier has renewed.
-To revoke operators, use one that "heptad company create-operator" has created later.`,
+TIME is a time in RFC 3339 or a duration before now. Workloads' certificates are backdated by the allowed clock skew,
+30s by default, so one that was issued that long after TIME is revoked too. So is any that v0.3.0 or earlier has
+renewed. To revoke operators, use one that "heptad company create-operator" has created later.`,
 		Example: "  heptad company revoke-issued-before 2027-01-06T07:00:00Z workloads\n" +
 			"  heptad company revoke-issued-before 10m operators",
 		Args: cobra.ExactArgs(2),

@@ -116,6 +116,7 @@ func FormatChange(change *wire.TrustChange) string {
 	case wire.TrustKind_TRUST_KIND_WORKLOAD_CUTOFF:
 		return fmt.Sprintf("revoked: the workloads of %s from before %s", change.Company, cutoff)
 	case wire.TrustKind_TRUST_KIND_OPERATOR_CUTOFF:
+		cutoff = time.Unix(change.BeforeS, 0).Add(RootBackdating).UTC().Format(time.RFC3339)
 		return fmt.Sprintf("revoked: the operators of %s from before %s", change.Company, cutoff)
 	case wire.TrustKind_TRUST_KIND_BLOCK:
 		return fmt.Sprintf("blocked: %q in %q", change.Principal, change.Namespace)
