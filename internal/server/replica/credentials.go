@@ -48,10 +48,20 @@ func (c *channelCredentials) computeRenewalDelay(now time.Time, rotationInterval
 
 func (r *replica) getCertificate() *tls.Certificate { return r.credentials.Load().certificate }
 
-func (r *replica) loadEnrollment(path string) error {
+// loadEnrollment checks no signature, because the trust file may predate the company's root.
+func (r *replica) loadEnrollment(path, trustDomain string) error {
 	pair, err := config.LoadKeyPair(path)
 	if err != nil {
 		return err
+	}
+	chain, err := pki.ParseChain(pair.Chain)
+	if err != nil {
+		return err
+	}
+	identity := chain.GetUnverifiedIdentity()
+	if identity.Role != pki.RoleReplicaEnrollment || chain.TrustDomain != trustDomain {
+		return fmt.Errorf("%s is for %s, expected the role %s in %s",
+			path, identity.ID, pki.RoleReplicaEnrollment, trustDomain)
 	}
 	if r.enrollment, err = membership.NewCredential(pair); err != nil {
 		return err

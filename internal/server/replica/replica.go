@@ -174,7 +174,7 @@ func loadReplica(settings *config.Replica, logger *slog.Logger) (*replica, error
 	}
 	r := newReplica(genesis, members, self, settings.DialAddresses, logger)
 	r.gatewayDialAddresses = settings.GatewayDialAddresses
-	if err := r.loadEnrollment(settings.EnrollmentCredentialFile); err != nil {
+	if err := r.loadEnrollment(settings.EnrollmentCredentialFile, members.Members[self].TrustDomain); err != nil {
 		return nil, config.NewFieldError("enrollment_credential_file", err)
 	}
 	return r, nil

@@ -82,6 +82,19 @@ func TestReloadWithUnusableFilesEndsNoServer(t *testing.T) {
 			require.NoError(t, os.Rename(keyPath+".moved", keyPath))
 		}
 	})
+	t.Run("foreign enrollment credential", func(t *testing.T) {
+		process := company.Replica
+		original, err := os.ReadFile(process.ConfigPath)
+		require.NoError(t, err)
+		fieldPattern := regexp.MustCompile(`(?m)^enrollment_credential_file = .*`)
+		foreignPath := filepath.Join(cluster.Companies[1].Directory, provisioning.EnrollmentFile)
+		for _, path := range []string{company.OperatorPath, foreignPath} {
+			changed := fieldPattern.ReplaceAllLiteral(original, fmt.Appendf(nil, "enrollment_credential_file = %q", path))
+			require.NoError(t, config.WriteFile(process.ConfigPath, changed, config.PublicFileMode))
+			testReloadWithInvalidLoadedFileStopsNoServer(t, process.GetPID(), process.LogPath)
+		}
+		require.NoError(t, config.WriteFile(process.ConfigPath, original, config.PublicFileMode))
+	})
 	t.Run("rotator", func(t *testing.T) {
 		directory := t.TempDir()
 		writeFile := func(name, format string, arguments ...any) string {
