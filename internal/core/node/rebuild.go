@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -55,6 +56,21 @@ func (r *rebuildState) checkAuthorities(binding *membership.Binding) error {
 		}
 	}
 	return nil
+}
+
+// saveRevokedAuthorities logs a revoked certificate for checkAuthorities before the next epoch does.
+func (n *Node) saveRevokedAuthorities() {
+	previous := n.recovery.memberAuthorities
+	authorities, err := n.machine.ListMemberAuthorities(previous)
+	isEqual := func(first, second *wire.MemberAuthority) bool {
+		return first.NotBeforeS == second.NotBeforeS && first.IsRevoked == second.IsRevoked
+	}
+	if err != nil || n.recovery.isRecovering { // Damage must not delay execution, and the next epoch updates the list.
+		return
+	}
+	if n.recovery.memberAuthorities = authorities; !slices.EqualFunc(authorities, previous, isEqual) {
+		n.saveReplicaState()
+	}
 }
 
 // findMinStateSequence returns the lowest checkpoint that the WAL continues without a gap.

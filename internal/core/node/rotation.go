@@ -28,8 +28,6 @@ type keyring struct {
 	memberStates        []*wire.MemberState
 	// installed is the member's entry in the latest epoch.
 	installed *wire.MemberKeys
-	// exposed holds the public keys of those on the disk at the member's latest revocation, which may have leaked too.
-	exposed [][]byte
 
 	// recertified holds the key of the latest KeyRecertified, if any.
 	recertified []SigningKey
@@ -92,14 +90,11 @@ func (n *Node) loadRotationRequest() {
 		n.fail(err)
 	}
 	// Only INSTALL-KEYS changes the entry and leaves a standby key. A revocation does not change the generation, so
-	// an earlier command, or the thief's own, can still install an exposed pair.
+	// an earlier command, or the thief's own, can still install an exposed pair. isRequested then holds.
 	latest := n.execution.head.Epoch
 	installed := latest.GetMemberKeys(n.self)
 	if latest.Number > 0 && len(installed.StandbyKey) == 0 && !installed.EqualVT(n.keys.installed) {
-		n.keys.pending, n.keys.exposed = nil, nil
-		for _, key := range n.keys.keys {
-			n.keys.exposed = append(n.keys.exposed, key.Signer.GetPublicKey())
-		}
+		n.keys.pending = nil
 	}
 	if isRequested && !n.keys.isRotationRequested { // The request may come from the revocation of the pair's CA.
 		n.keys.pending = nil
@@ -108,6 +103,7 @@ func (n *Node) loadRotationRequest() {
 	if n.keys.memberStates, err = n.machine.GetMemberStates(); err != nil {
 		n.fail(err)
 	}
+	n.saveRevokedAuthorities()
 }
 
 // isKeyOld uses log time, so a replica that is cut off generates no keys that it cannot install.
@@ -153,7 +149,7 @@ func (n *Node) needsNewKeys() (isNeeded bool, futureKey *SigningKey) {
 	}
 	activeKey := findKey(n.keys.keys, own.ActiveKey)
 	lacksUsableKey := activeKey == nil || n.isAwaitingReplacement()
-	isRevoked := len(own.StandbyKey) == 0 || containsKey(n.keys.exposed, own.ActiveKey)
+	isRevoked := len(own.StandbyKey) == 0
 	isDue := lacksUsableKey || isRevoked || n.keys.isRotationRequested || n.isKeyOld(activeKey)
 	if !isDue && !n.hasBegun(activeKey, n.clock.GetWallTime().UnixNano()) {
 		isDue, futureKey = true, activeKey

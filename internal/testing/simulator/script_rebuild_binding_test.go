@@ -14,7 +14,9 @@ import (
 type bindingCheck func(binding *membership.Binding) (isAccepted bool)
 
 // prepareRebuild copies a member's store. startRebuild restarts the member on that copy, and drops messages to it.
-func prepareRebuild(t *testing.T, s *Simulation, rebuildingMember int) (startRebuild func() (bindingCheck, func())) {
+func prepareRebuild(
+	t *testing.T, s *Simulation, rebuildingMember int, hasEarlierReleasesWAL bool,
+) (startRebuild func() (bindingCheck, func())) {
 	rebuilding := s.machines[rebuildingMember]
 	earlierStore := rebuilding.disk.store.Clone()
 	return func() (bindingCheck, func()) {
@@ -23,6 +25,11 @@ func prepareRebuild(t *testing.T, s *Simulation, rebuildingMember int) (startReb
 		}
 		s.Kill(rebuildingMember)
 		rebuilding.disk.store = earlierStore
+		for _, record := range rebuilding.disk.records {
+			if saved := record.GetReplicaState(); saved != nil && hasEarlierReleasesWAL {
+				saved.MemberAuthorities = nil
+			}
+		}
 		_, allowMessages := dropMessages(s, func(packet Packet) bool { return packet.To == rebuildingMember })
 		s.Start(rebuildingMember)
 		waitUntil(t, s, func() bool { return hasNotice(s, rebuildingMember, node.NoticeStateDamaged, "C7") })
@@ -37,7 +44,7 @@ func TestRebuildingReplicaRefusesRevokedBinding(t *testing.T) {
 	const rebuildingMember, otherMember, revokedMember = 1, 2, 3
 	s := startClusterWithCheckpoint(t, fastScrub)
 	revoked := s.machines[revokedMember].process.binding
-	startRebuild := prepareRebuild(t, s, rebuildingMember)
+	startRebuild := prepareRebuild(t, s, rebuildingMember, false)
 	s.Kill(revokedMember)
 	revokeBothKeys(t, s, revokedMember) // The state then no longer names the member's CA.
 	authority := &membership.Identity{Member: revokedMember}
@@ -62,10 +69,10 @@ func TestRebuildingReplicaRefusesRevokedBinding(t *testing.T) {
 }
 
 // acceptsNewerRevokedAuthority revokes a CA that was never in service, and presents it to a rebuilding replica.
-func acceptsNewerRevokedAuthority(t *testing.T, startsEpoch bool) bool {
+func acceptsNewerRevokedAuthority(t *testing.T, startsEpoch, hasEarlierReleasesWAL bool) bool {
 	const rebuildingMember, revokedMember = 1, 3
 	s := startClusterWithCheckpoint(t, fastScrub)
-	startRebuild := prepareRebuild(t, s, rebuildingMember)
+	startRebuild := prepareRebuild(t, s, rebuildingMember, hasEarlierReleasesWAL)
 	binding, fingerprint := *s.machines[revokedMember].process.binding, wire.Digest{1}
 	channel := &membership.Identity{Member: revokedMember, Identity: binding.Channel.Identity}
 	channel.RootSigned = &wire.RootSigned{Fingerprint: fingerprint[:], NotBeforeS: channel.RootSigned.NotBeforeS + 1}
@@ -84,10 +91,14 @@ func acceptsNewerRevokedAuthority(t *testing.T, startsEpoch bool) bool {
 }
 
 func TestRebuildingReplicaRefusesBindingUnderNewerRevokedAuthority(t *testing.T) {
-	require.False(t, acceptsNewerRevokedAuthority(t, true))
+	require.False(t, acceptsNewerRevokedAuthority(t, true, false))
 }
 
 func TestRebuildingReplicaRefusesAuthorityRevokedInItsLastEpoch(t *testing.T) {
-	isAccepted := acceptsNewerRevokedAuthority(t, false)
+	require.False(t, acceptsNewerRevokedAuthority(t, false, false))
+}
+
+func TestRebuildingReplicaRefusesRevokedAuthorityBesideEarlierReleasesWAL(t *testing.T) {
+	isAccepted := acceptsNewerRevokedAuthority(t, true, true)
 	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isAccepted) })
 }
