@@ -28,7 +28,7 @@ type changeFeed struct {
 	session *client.Session
 	timeout time.Duration
 	budget  watchBudget
-	batches chan []client.Change
+	batchQueue
 	// ctx ends with the error after which the feed would miss changes.
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
@@ -47,10 +47,11 @@ func newChangeFeed(
 	ctx context.Context, session *client.Session, timeout time.Duration, budget watchBudget,
 ) *changeFeed {
 	f := &changeFeed{
-		session: session, timeout: timeout, budget: budget, batches: make(chan []client.Change),
+		session: session, timeout: timeout, budget: budget,
 		denials: make(chan struct{}, 1), watches: map[string]*feedWatch{},
 	}
 	f.ctx, f.cancel = context.WithCancelCause(ctx)
+	f.batchQueue = newBatchQueue(f.cancel)
 	return f
 }
 
@@ -208,7 +209,7 @@ func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cu
 	f.watches[target] = watch
 	f.workers.Go(func() {
 		defer f.budget.releaseWatch()
-		f.handleWatchEnd(watch, watch.forwardChanges(f.ctx, predecessors, f.batches))
+		f.handleWatchEnd(watch, watch.forwardChanges(f.ctx, f.session, predecessors, f.batchQueue))
 	})
 	return nil
 }

@@ -45,7 +45,7 @@ func startFeedWatch(
 // forwardChanges waits for the end of predecessors, and then sends the changes that those have not sent. It returns the
 // error that has ended the watch.
 func (w *feedWatch) forwardChanges(
-	ctx context.Context, predecessors []*feedWatch, batches chan<- []client.Change,
+	ctx context.Context, session *client.Session, predecessors []*feedWatch, queue batchQueue,
 ) error {
 	defer close(w.done)
 	defer w.watcher.Close()
@@ -56,15 +56,21 @@ func (w *feedWatch) forwardChanges(
 			w.recordForwarded(target, cursor)
 		}
 	}
+	listChanges := func(from client.Cursor) iter.Seq2[client.Change, error] {
+		return func(yield func(client.Change, error) bool) {
+			session.ListChanges(ctx, w.target, from)(func(change client.Change, err error) bool {
+				return err == nil && w.isForwarded(change) || yield(change, err)
+			})
+		}
+	}
 	for ctx.Err() == nil {
 		changes, err := w.watcher.Next(ctx)
 		if err != nil && !errors.Is(err, client.ErrNoQuorum) {
 			return err
 		}
 		if changes = slices.DeleteFunc(changes, w.isForwarded); len(changes) > 0 {
-			select {
-			case batches <- changes:
-			case <-ctx.Done():
+			if err := queue.sendBatch(ctx, changes, listChanges); err != nil {
+				return err
 			}
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 )
@@ -52,14 +52,6 @@ func (f *fixture) testConcurrentPatches(t *testing.T) {
 	require.Equal(t, strconv.Itoa(backlogRequestCount+1), f.Require(t, 200, "GET", metadataPath+"merged", "").GetJSON(t, "data.current_version"))
 }
 
-func measureLiveHeapBytes() int64 {
-	runtime.GC()
-	runtime.GC() // The second collection empties each sync.Pool.
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
-
 // testLargeReadBacklog has one workload request 300 values of 1 MiB, and read no response until the end.
 // A Unix socket buffers only a fraction of one, so each response that the agent has built stays in its heap.
 func (f *fixture) testLargeReadBacklog(t *testing.T) {
@@ -75,7 +67,7 @@ func (f *fixture) testLargeReadBacklog(t *testing.T) {
 	neighbor.Require(t, 200, "PUT", dataPath+"neighbor", smallWrite)
 	h.Require(t, 200, "GET", dataPath+"neighbor", "") // The agent now expects small values.
 
-	initialHeapBytes := measureLiveHeapBytes()
+	initialHeapBytes := agent.MeasureLiveHeapBytes()
 	connections := make([]net.Conn, backlogRequestCount)
 	for index := range connections {
 		connections[index], err = net.Dial("unix", socketPath)
@@ -91,7 +83,7 @@ func (f *fixture) testLargeReadBacklog(t *testing.T) {
 	neighbor.Require(t, 200, "PUT", dataPath+"neighbor", smallWrite)
 	h.Require(t, 200, "GET", "sys/internal/ui/mounts/org1", "")
 	endtoend.WaitUntil(t, func() error {
-		if growth := measureLiveHeapBytes() - initialHeapBytes; growth > 64<<20 {
+		if growth := agent.MeasureLiveHeapBytes() - initialHeapBytes; growth > 64<<20 {
 			return fmt.Errorf("the live heap grew by %d bytes, expected at most 64 MiB", growth)
 		}
 		return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/devcluster/porttest"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 )
@@ -186,7 +187,7 @@ func (f *fixture) testLargePatchBacklog(t *testing.T) {
 	endtoend.PutValue(t, f.session, nativePrefix+"installed", nil)
 	f.cluster.KillIssuers(0)
 
-	initialHeapBytes := measureLiveHeapBytes()
+	initialHeapBytes := agent.MeasureLiveHeapBytes()
 	var patches errgroup.Group
 	patches.Go(func() error {
 		return sendConcurrently(patchCount, func(index int) (agenttest.Response, error) {
@@ -197,7 +198,7 @@ func (f *fixture) testLargePatchBacklog(t *testing.T) {
 		caller.Require(t, 200, "GET", metadataPath+"small", "")
 	}
 	endtoend.WaitUntil(t, func() error {
-		if growth := measureLiveHeapBytes() - initialHeapBytes; growth > 48<<20 {
+		if growth := agent.MeasureLiveHeapBytes() - initialHeapBytes; growth > 48<<20 {
 			return fmt.Errorf("the live heap grew by %d bytes, expected at most 48 MiB", growth)
 		}
 		return nil
