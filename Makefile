@@ -72,13 +72,25 @@ test:
 
 # Upgrades a cluster of v0.4.0's binary to this tree's. Needs a git clone that has RELEASED_COMMIT.
 RELEASED_COMMIT := ef215f95bc2e42e080e2b5202992eba7655ad6b8
-.PHONY: test-upgrade
-test-upgrade:
+RELEASED_BINARY := $(PEER_DIRECTORY)/heptad-$(RELEASED_COMMIT)
+.PHONY: install-released test-upgrade
+install-released: $(RELEASED_BINARY)
+test-upgrade: install-released
+	go test -count=1 -run '^TestReleased' ./internal/testing/endtoend/upgrade -released-binary "$(RELEASED_BINARY)"
+$(RELEASED_BINARY):
 	set -e; source_directory=$$(mktemp -d); trap 'rm -rf "$$source_directory"' EXIT; \
 	git archive --output "$$source_directory/source.tar" $(RELEASED_COMMIT); \
 	tar -C "$$source_directory" -xf "$$source_directory/source.tar"; \
-	go -C "$$source_directory" build -buildvcs=false -o heptad ./cmd/heptad; \
-	go test -count=1 -run '^TestReleased' ./internal/testing/endtoend/upgrade -released-binary "$$source_directory/heptad"
+	go -C "$$source_directory" build -buildvcs=false -o "$@" ./cmd/heptad
+
+# Runs random sequences of the restore and membership runbooks, one cluster per seed.
+RUNBOOK_SEEDS ?= 1 2 3
+RUNBOOK_STEP_COUNT ?= 20
+.PHONY: test-runbooks
+test-runbooks: $(RUNBOOK_SEEDS:%=test-runbook-%)
+test-runbook-%:
+	go test -count=1 -timeout 30m -run '^TestRandomRunbookSteps$$' ./internal/testing/endtoend/restore \
+		-runbook-steps $(RUNBOOK_STEP_COUNT) -runbook-seed $*
 
 # Writes the data directory and backup of a new format. It fails if the current format has them.
 fixtures:
@@ -161,24 +173,38 @@ $(PEER_DIRECTORY)/node_modules/node-vault:
 
 # `test` runs only the seed corpus of each fuzz target. This mutates each one's inputs for FUZZ_TIME.
 # Go's fuzzer sometimes reports the end of that time as a failure without an input, which is not one.
+# It also minimizes each input that adds coverage, which can take all the time unless -fuzzminimizetime is small.
+# `make --jobs N fuzz FUZZ_FLAGS='-parallel 1'` runs N targets at once.
 FUZZ_TIME ?= 5s
-fuzz:
-	@set -e; grep -rE --include='*_test.go' -o '^func Fuzz\w+' client cmd internal | sort | while IFS=': ' read -r file _ target; do \
-		output=$$(go test -run '^$$' -fuzz "^$$target\$$" -fuzztime $(FUZZ_TIME) -fuzzminimizetime 1s ./$$(dirname $$file) 2>&1) \
-			|| { echo "$$output" | grep -qx ' *context deadline exceeded' && ! echo "$$output" | grep -q 'Failing input'; } \
-			|| { echo "$$output"; exit 1; }; \
-		echo "$$target: $$(echo "$$output" | grep execs: | tail -n 1)"; \
-	done
+FUZZ_TARGETS := $(shell grep -rE --include='*_test.go' -o '^func Fuzz\w+' client cmd internal \
+	| sed -E 's|/[^/]*:func |/|; s|^|fuzz/|' | sort)
+.PHONY: build-fuzz $(FUZZ_TARGETS)
+fuzz: $(FUZZ_TARGETS)
+# These two import most packages, which every concurrent target would otherwise instrument again.
+build-fuzz:
+	go test -c -fuzz . -o /dev/null ./internal/cli
+	go test -c -fuzz . -o /dev/null ./internal/testing/simulator
+$(FUZZ_TARGETS): fuzz/%: build-fuzz
+	@output=$$(go test -run '^$$' -fuzz '^$(*F)$$' -fuzztime $(FUZZ_TIME) -fuzzminimizetime 20x $(FUZZ_FLAGS) ./$(*D) 2>&1) \
+		|| { echo "$$output" | grep -qx ' *context deadline exceeded' && ! echo "$$output" | grep -q 'Failing input'; } \
+		|| { echo "$$output"; exit 1; }; \
+	echo "$(*F): $$(echo "$$output" | grep 'fuzz: elapsed' | tail -n 1)"
 
-# Needs a C compiler. The default packages have goroutines or locks, and start no cluster: the detector's slowdown would
-# overload it. Reports go to files, so that a race in a server process that a test kills fails this target too.
-RACE_PACKAGES ?= $(addprefix ./internal/,base/... crypto/... network/... storage/... state/mvcc cli/delivery cli/oidclogin \
-	$(addprefix core/,frontend gateway node terminator watching) protocol/membership protocol/operation \
-	$(addprefix server/,issuer jwtlogin reload rotator/...))
-.PHONY: test-race mutation-test-short
+# Needs a C compiler. The default packages have goroutines or locks; the slowest come first. Reports go to files, so that
+# a race in a server process that a test kills fails this target too.
+RACE_PACKAGES ?= ./client $(addprefix ./internal/,server/... state/... base/... crypto/... network/... storage/... \
+	cli/delivery cli/oidclogin $(addprefix core/,frontend gateway node terminator watching) protocol/membership protocol/operation)
+# Under the detector, these tests' large requests miss their deadlines, or one goroutine computes for minutes.
+RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog TestWritesBeyondCapacityAreRefusedWithoutEffect \
+	TestCheckpointThatWaitsForAuditSpoolReportsFullDisk TestAuditEntriesSurviveFullDisksAndRestart \
+	TestPurgeOfFullPageWithMostVersionsDoesBoundedWork TestAuthorizationMatchesModel TestMachineMatchesModelAndRestartedFollower
+.PHONY: build-race test-race mutation-test-short
+build-race:
+	go test -race -exec true $(RACE_PACKAGES) >/dev/null
 test-race:
 	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
-	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m $(RACE_PACKAGES); test_status=$$?; \
+	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m \
+		-skip "$$(echo $(RACE_SKIPPED_TESTS) | tr ' ' '|')" $(RACE_PACKAGES); test_status=$$?; \
 	! grep -rh '' "$$report_directory" && exit $$test_status
 
 # The short form relies on `test` for the runs without a mutation, and starts no server process.
