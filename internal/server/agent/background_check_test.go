@@ -49,7 +49,8 @@ func TestQueuedBackgroundChecksBlockNoRequestAndGiveNoVerdict(t *testing.T) {
 		require.EqualValues(t, 2, a.backgroundChecks.waitingCount.Load())
 
 		startTime := time.Now()
-		hasEnded, err := roots[0].lineage.Load().hasEnded(t.Context(), &fakeRevocations{revoked: [][]byte{buildFingerprint(0)}}, DefaultTimeout)
+		hasEnded, err := roots[0].lineage.Load().hasEnded(
+			t.Context(), &fakeRevocations{revoked: [][]byte{buildFingerprint(0)}}, DefaultTimeout, lineageCheckInterval)
 		require.NoError(t, err)
 		require.True(t, hasEnded)
 		require.Zero(t, time.Since(startTime))

@@ -35,6 +35,7 @@ func TestCutoffEndsFileTokenOfEarlierCertificateSeries(t *testing.T) {
 
 	_, err := f.session.RevokeWorkloadsIssuedBefore(endtoend.NewContext(t), startTime.Add(-30*time.Minute))
 	require.NoError(t, err)
+	covered.Require(t, 403, "POST", "auth/token/create", "{}") // No cached verdict admits a write.
 	waitForStatus(t, covered, 403, lookupPath)
 	child.Require(t, 403, "GET", lookupPath, "")
 	replacement := waitForToken(t, filepath.Join(h.config.TokenDirectory, "covered"), covered.Token)

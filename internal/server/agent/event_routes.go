@@ -39,7 +39,7 @@ func subscribeToEvents(c *call) error {
 	if workloadCount > maxWorkloadSubscriptionCount || agentCount > int64(c.agent.connections.limit/2) {
 		return newStatusError(http.StatusTooManyRequests, "too many subscriptions: workload=%d agent=%d", workloadCount-1, agentCount-1)
 	}
-	if err := c.agent.checkLineage(c.ctx, c.token); err != nil {
+	if err := c.agent.checkLineage(c.ctx, c.token, lineageCheckInterval); err != nil {
 		return err
 	}
 	budget := watchBudget{workloadCount: &c.token.workload.budget.watchCount, agentCount: &c.agent.watchCount}
@@ -109,7 +109,7 @@ func (c *call) sendEvents(ctx context.Context, connection *websocket.Conn, chang
 		return err
 	}
 	c.restartTimeout()
-	if err := c.agent.checkLineage(c.ctx, c.token); err != nil {
+	if err := c.agent.checkLineage(c.ctx, c.token, lineageCheckInterval); err != nil {
 		return err
 	}
 	mounts, clusterID := c.agent.getMounts(), c.agent.host.GetTrust().GetClusterID()

@@ -46,7 +46,8 @@ func TestRequestFindsRevocationThatUnfinishedPollHasPassed(t *testing.T) {
 	for range longLineagePollCount - 1 {
 		runPoll()
 	}
-	hasEnded, err := fileToken.lineage.Load().hasEnded(t.Context(), cluster, time.Hour)
+	hasEnded, err := fileToken.lineage.Load().hasEnded(
+		t.Context(), cluster, time.Hour, lineageCheckInterval)
 	require.NoError(t, err)
 	require.True(t, hasEnded)
 }
@@ -55,7 +56,8 @@ func TestPollWithEarlierSequenceKeepsScanOfRequest(t *testing.T) {
 	cluster := &fakeRevocations{revoked: [][]byte{[]byte("unrelated")}}
 	fileToken, _ := buildLongLineage(t, cluster)
 	earlier := fileToken.lineage.Load()
-	_, err := earlier.hasEnded(t.Context(), cluster, time.Hour)
+	_, err := earlier.hasEnded(
+		t.Context(), cluster, time.Hour, lineageCheckInterval)
 	require.NoError(t, err)
 	_, err = earlier.pollFingerprints(t.Context(), cluster, 0, time.Hour)
 	require.NoError(t, err)

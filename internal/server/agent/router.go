@@ -152,7 +152,11 @@ func (c *call) dispatchRequest() error {
 		c.restartTimeout()
 		defer func() { c.cancel() }()
 		if c.token != nil && !isLocalPath && path != revokeSelfPath { // Those routes work without a quorum.
-			if err := c.agent.checkLineage(c.ctx, c.token); err != nil {
+			maxVerdictAge := lineageCheckInterval
+			if method == http.MethodPut || method == http.MethodPatch || method == http.MethodDelete {
+				maxVerdictAge = 0 // The thief of a revoked certificate must change nothing.
+			}
+			if err := c.agent.checkLineage(c.ctx, c.token, maxVerdictAge); err != nil {
 				return err
 			}
 		}

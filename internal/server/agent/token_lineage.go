@@ -16,7 +16,7 @@ const (
 	maxLineageFingerprintCount = 1 << 14
 	// lineageBatchSize is the number of fingerprints in one round trip.
 	lineageBatchSize = 256
-	// lineageCheckInterval is how long a verdict serves, so that a busy token causes few checks.
+	// lineageCheckInterval is how long a verdict serves reads, so that a busy token causes few checks.
 	lineageCheckInterval = time.Second
 )
 
@@ -97,7 +97,7 @@ func (c *heldCertificate) getFirstIssuanceTime() time.Time {
 }
 
 // checkLineage revokes the root of t, and so t, if an earlier certificate of that root is revoked.
-func (a *Agent) checkLineage(ctx context.Context, t *token) error {
+func (a *Agent) checkLineage(ctx context.Context, t *token, maxVerdictAge time.Duration) error {
 	for t.parent != nil {
 		t = t.parent
 	}
@@ -105,7 +105,7 @@ func (a *Agent) checkLineage(ctx context.Context, t *token) error {
 	if earlier == nil {
 		return nil
 	}
-	hasEnded, err := earlier.hasEnded(ctx, t.session, a.config.Timeout)
+	hasEnded, err := earlier.hasEnded(ctx, t.session, a.config.Timeout, maxVerdictAge)
 	if hasEnded {
 		a.tokens.revokeToken(t)
 		return errInvalidToken
@@ -114,20 +114,23 @@ func (a *Agent) checkLineage(ctx context.Context, t *token) error {
 }
 
 // hasEnded asks about a fingerprint again only after the company has revoked something, so a long lineage
-// usually costs one read. A check that fails keeps its progress.
-func (l *lineage) hasEnded(ctx context.Context, reader revocationReader, timeout time.Duration) (hasEnded bool, err error) {
+// usually costs one read. A check that fails keeps its progress. A verdict serves if its check began less than
+// maxVerdictAge before this call.
+func (l *lineage) hasEnded(
+	ctx context.Context, reader revocationReader, timeout, maxVerdictAge time.Duration,
+) (hasEnded bool, err error) {
 	if len(l.fingerprints) > maxLineageFingerprintCount {
 		return true, nil
 	}
 	callTime, scan := time.Now(), l.scan
-	if l.hasVerdict(callTime) {
+	if l.hasVerdict(callTime, maxVerdictAge) {
 		return false, nil
 	}
 	if err := scan.lock.acquire(ctx, 1, timeout); err != nil {
 		return false, err
 	}
 	defer func() { scan.lock.release(1, isAnswered(err)) }()
-	if l.hasVerdict(callTime) {
+	if l.hasVerdict(callTime, maxVerdictAge) {
 		return false, nil
 	}
 	startTime := time.Now()
@@ -157,15 +160,15 @@ func (l *lineage) continueScan(ctx context.Context, reader revocationReader, seq
 	return false, nil
 }
 
-func (l *lineage) hasVerdict(callTime time.Time) bool {
+func (l *lineage) hasVerdict(callTime time.Time, maxAge time.Duration) bool {
 	last := l.verdictTime.Load()
-	return last != nil && callTime.Sub(*last) < lineageCheckInterval
+	return last != nil && callTime.Sub(*last) < maxAge
 }
 
 // startLineageChecks lets a reload replace a token that has ended before a client finds it in its file.
 func (a *Agent) startLineageChecks(roots []*token) {
 	for _, root := range roots {
 		// The next request or poll repeats a check that has failed or was dropped.
-		go a.runBackgroundCheck(func(ctx context.Context) error { return a.checkLineage(ctx, root) })
+		go a.runBackgroundCheck(func(ctx context.Context) error { return a.checkLineage(ctx, root, lineageCheckInterval) })
 	}
 }

@@ -50,7 +50,8 @@ func TestFileTokenKeepsEveryEarlierCertificate(t *testing.T) {
 		fileToken, cluster, authority := &token{}, &fakeRevocations{}, []byte("authority")
 		requireVerdict := func(expectsEnd bool, expectedErr error) {
 			time.Sleep(lineageCheckInterval)
-			hasEnded, err := fileToken.lineage.Load().hasEnded(t.Context(), cluster, time.Second)
+			hasEnded, err := fileToken.lineage.Load().hasEnded(
+				t.Context(), cluster, time.Second, lineageCheckInterval)
 			require.ErrorIs(t, err, expectedErr)
 			require.Equal(t, expectsEnd, hasEnded)
 		}
@@ -87,7 +88,8 @@ func TestFileTokenEndsBeyondLineageLimit(t *testing.T) {
 		fingerprints = append(fingerprints, buildFingerprint(index))
 	}
 	for _, count := range []int{maxLineageFingerprintCount, maxLineageFingerprintCount + 1} {
-		hasEnded, err := newLineage(fingerprints[:count], time.Time{}).hasEnded(t.Context(), &fakeRevocations{}, time.Second)
+		hasEnded, err := newLineage(fingerprints[:count], time.Time{}).hasEnded(
+			t.Context(), &fakeRevocations{}, time.Second, lineageCheckInterval)
 		require.NoError(t, err)
 		require.Equal(t, count > maxLineageFingerprintCount, hasEnded)
 	}
