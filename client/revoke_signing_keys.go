@@ -28,23 +28,40 @@ func (s *Session) revokeDescendantKeys(ctx context.Context, fingerprint wire.Dig
 		if passCount == maxPassCount {
 			return errors.New("the epoch does not list it among the revoked CAs")
 		}
-		for _, revoke := range revocations {
-			send := func() (WriteResult, error) { return s.sendRevokeKey(ctx, s.company, revoke) }
-			if _, err := connpool.RetryRequest(ctx, ErrRateLimited, send); err != nil {
-				return err
-			}
+		if err := s.sendKeyRevocations(ctx, revocations); err != nil {
+			return err
 		}
 	}
 }
 
+func (s *Session) sendKeyRevocations(ctx context.Context, revocations []*wire.RevokeKey) error {
+	for _, revoke := range revocations {
+		send := func() (WriteResult, error) { return s.sendRevokeKey(ctx, s.company, revoke) }
+		if _, err := connpool.RetryRequest(ctx, ErrRateLimited, send); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // listKeyRevocations returns no command if no key that descends from fingerprint can vote for member.
-func (r epochRecord) listKeyRevocations(member int, fingerprint wire.Digest) (commands []*wire.RevokeKey, err error) {
+func (r epochRecord) listKeyRevocations(member int, fingerprint wire.Digest) ([]*wire.RevokeKey, error) {
+	isFingerprint := func(listed []byte) bool { return bytes.Equal(listed, fingerprint[:]) }
+	if slices.ContainsFunc(r.GetAwaitedKey(member).GetRevokedFingerprints(), isFingerprint) {
+		return nil, nil
+	}
+	return r.selectKeyRevocations(member, func(_ *wire.CertificateChain, fingerprints []wire.Digest) bool {
+		return slices.Contains(fingerprints, fingerprint)
+	})
+}
+
+// selectKeyRevocations returns the commands that end the member's interim keys, or its keys in the log if isRevoked
+// holds for the active one's chain and its fingerprints.
+func (r epochRecord) selectKeyRevocations(
+	member int, isRevoked func(active *wire.CertificateChain, fingerprints []wire.Digest) bool,
+) (commands []*wire.RevokeKey, err error) {
 	keys := r.GetMemberKeys(member)
 	if awaited := keys.AwaitedKey; awaited != nil {
-		isFingerprint := func(listed []byte) bool { return bytes.Equal(listed, fingerprint[:]) }
-		if slices.ContainsFunc(awaited.RevokedFingerprints, isFingerprint) {
-			return nil, nil
-		}
 		return []*wire.RevokeKey{{Member: uint32(member), BarrierDigest: awaited.BarrierDigest}}, nil
 	}
 	if len(keys.ActiveKey) == 0 {
@@ -53,8 +70,9 @@ func (r epochRecord) listKeyRevocations(member int, fingerprint wire.Digest) (co
 	if member >= len(r.certificates) {
 		return nil, errors.New("the epoch record lacks the member's certificates")
 	}
-	chain, err := pki.ParseChain(r.certificates[member].GetActiveChain())
-	if err != nil || !slices.Contains(chain.GetUnverifiedIdentity().Fingerprints, fingerprint) {
+	active := r.certificates[member].GetActiveChain()
+	chain, err := pki.ParseChain(active)
+	if err != nil || !isRevoked(active, chain.GetUnverifiedIdentity().Fingerprints) {
 		return nil, err
 	}
 	// No query returns the standby key's chain. That key goes first, so that it is never promoted.

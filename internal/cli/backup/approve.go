@@ -142,10 +142,10 @@ func (c *Company) buildStatement(
 	pending, pendingErr := c.loadPendingWithdrawals() // Of an earlier restore that the company has not confirmed.
 	journaled, isComplete, journalErr := c.readJournals(plan, source, options.JournalDirectories)
 	setBasis(pending, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)
+	changes = restore.CompactChanges(slices.Concat(options.Changes, changes, journaled, pending, authorities))
 	return &wire.TrustStatement{
-		Changes:        restore.CompactChanges(slices.Concat(options.Changes, changes, journaled, pending, authorities)),
-		IsConfirmation: isComplete || options.ConfirmsWithoutJournal, TimeS: now.Unix(),
-	}, errors.Join(authorityErr, pendingErr, journalErr)
+		Changes: changes, IsConfirmation: isComplete || options.ConfirmsWithoutJournal, TimeS: now.Unix(),
+	}, errors.Join(authorityErr, pendingErr, journalErr, c.attestReplacedAuthorities(changes))
 }
 
 func (c *Company) isOwnApproval(content []byte) bool {

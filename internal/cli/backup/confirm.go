@@ -28,6 +28,7 @@ const temporaryOperatorLifetime = 24 * time.Hour
 type Cluster interface {
 	ReadHoldPage(ctx context.Context, query []byte) ([]byte, error)
 	ConfirmTrust(ctx context.Context, statement, rootSignature []byte) (client.WriteResult, error)
+	RevokeUnconfirmedKeys(ctx context.Context, statement []byte) error
 }
 
 // Confirmer acts for a company in a restored cluster. It needs only the root, because the restore may admit none of the
@@ -104,7 +105,7 @@ func ListHolds(ctx context.Context, cluster Cluster) (*wire.HoldList, error) {
 }
 
 // ConfirmTrust sends the company's CAs, withdrawals and cleared holds, and then its confirmation. It returns those
-// changes. An interrupted call can be repeated.
+// changes, after it has revoked the signing keys that they exclude. An interrupted call can be repeated.
 func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options ConfirmOptions) ([]*wire.TrustChange, error) {
 	changes, err := c.collectChanges(ctx, cluster, options)
 	if err != nil || options.IsDryRun {
@@ -124,6 +125,10 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 		if err != nil {
 			return nil, err
 		}
+	}
+	if err := cluster.RevokeUnconfirmedKeys(ctx, wire.Encode(&wire.TrustStatement{Changes: changes})); err != nil {
+		return nil, fmt.Errorf("the confirmation is saved, but signing keys under a CA that it does not name may still "+
+			"vote; repeat it: %w", err)
 	}
 	return changes, os.RemoveAll(c.getPendingPath())
 }
@@ -179,7 +184,7 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 			return nil, fmt.Errorf("%w: only %s can revoke %s", provisioning.ErrInvalidOptions, change.Company, FormatRevocation(change))
 		}
 	}
-	return restore.CompactChanges(changes), nil
+	return restore.CompactChanges(changes), c.attestReplacedAuthorities(changes)
 }
 
 func (c *Company) getPendingPath() string {

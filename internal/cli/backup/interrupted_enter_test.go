@@ -39,3 +39,16 @@ func TestEnterIsRepeatableBeforeTrustFileIsReplaced(t *testing.T) {
 	require.Equal(t, genesis.ClusterID, trust.ClusterID)
 	require.Equal(t, expected.Members.Digest, trust.Members.Digest)
 }
+
+func TestEnterAcceptsPromotionThatPrecededIt(t *testing.T) {
+	c := newTestCluster(t)
+	genesis, trustPath := c.restoreAndReadmitLastMember()
+	trust, err := config.LoadTrust(trustPath)
+	require.NoError(t, err)
+	members, err := trust.Members.ApplyStep(&wire.MemberListStep{Sequence: 1, PromotedMember: lastMember})
+	require.NoError(t, err)
+	require.NoError(t, config.SaveTrust(trustPath, config.NewTrust(genesis, members)))
+	require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
+	require.Equal(t, genesis.ClusterID, c.loadCompany(lastMember).genesis.ClusterID)
+	require.ErrorContains(t, EnterCluster(t.Context(), c.getPath(3), genesis, trustPath, c.now), "as a candidate")
+}

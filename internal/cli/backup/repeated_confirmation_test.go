@@ -23,6 +23,8 @@ type recordingCluster struct {
 
 func (r *recordingCluster) ReadHoldPage(context.Context, []byte) ([]byte, error) { return nil, nil }
 
+func (r *recordingCluster) RevokeUnconfirmedKeys(context.Context, []byte) error { return nil }
+
 func (r *recordingCluster) ConfirmTrust(_ context.Context, encoded, _ []byte) (client.WriteResult, error) {
 	statement := &wire.TrustStatement{}
 	err := statement.UnmarshalVT(encoded)

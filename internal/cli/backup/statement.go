@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -114,6 +115,31 @@ func (c *Company) listAuthorities(paths []string) (changes []*wire.TrustChange, 
 		})
 	}
 	return setBasis(changes, wire.TrustBasis_TRUST_BASIS_ATTESTED), nil
+}
+
+// attestReplacedAuthorities attests each revocation in changes of a CA that the company has replaced with its root. As
+// a hold, it would not keep that CA from certifying interim keys under protocol version 1 (M7).
+func (c *Company) attestReplacedAuthorities(changes []*wire.TrustChange) error {
+	members := c.trust.Members
+	member := members.FindMember(c.replica.Company)
+	if member < 0 {
+		return nil
+	}
+	chains, err := provisioning.LoadReplacedChains(c.directory, members.GetRootFingerprint(member))
+	for _, chain := range chains {
+		authority, parseErr := pki.ParseCertificate(append(chain.GetCertificates(), nil)[0])
+		if parseErr != nil || !authority.IsCA {
+			continue
+		}
+		fingerprint := pki.ComputeFingerprint(authority)
+		for _, change := range changes {
+			if change.Kind == wire.TrustKind_TRUST_KIND_REVOKED_CERTIFICATE && change.Company == c.replica.Company &&
+				change.Basis == wire.TrustBasis_TRUST_BASIS_UNVERIFIED && bytes.Equal(change.Fingerprint, fingerprint[:]) {
+				change.Basis = wire.TrustBasis_TRUST_BASIS_ATTESTED
+			}
+		}
+	}
+	return err
 }
 
 func readAuthorityFingerprint(path string, encodedRoot []byte) (wire.Digest, error) {

@@ -27,7 +27,10 @@ func JoinRunningCluster(directory string, genesis *membership.Genesis, trustPath
 		return err
 	}
 	member := members.FindMember(own.Member.Name)
-	if !members.IsCandidate(member) || !bytes.Equal(members.Members[member].RootCertificate, own.Member.RootCertificate) {
+	// After a restore, a replica under a stolen CA may have been promoted first. Only this company can end its vote.
+	isPromoted := genesis.Restore != nil && members.IsVoter(member) && genesis.Epoch.IsRemoved(member)
+	isAdded := members.IsCandidate(member) || isPromoted
+	if !isAdded || !bytes.Equal(members.Members[member].RootCertificate, own.Member.RootCertificate) {
 		return fmt.Errorf("%w: member list version %d in %s does not hold %s as a candidate with its root", ErrInvalidOptions, members.Version, trustPath, own.Member.Name)
 	}
 	if err := checkUnjoined(directory, genesis); err != nil {

@@ -46,7 +46,7 @@ func ScheduleRevocations(
 			"`heptad company publish-keys`, or add --cancel-revocations if nobody else can have those keys",
 			ErrInvalidOptions, len(description.PendingRevocations), descriptionPath)
 	}
-	chains, err := builder.loadReplacedChains()
+	chains, err := LoadReplacedChains(directory, pki.ComputeFingerprint(builder.root.Certificate))
 	if err != nil {
 		return nil, err
 	}
@@ -119,9 +119,10 @@ type replacedCertificates struct {
 	Chains          []*wire.CertificateChain `json:"chains"`
 }
 
-// loadReplacedChains omits the chains of an earlier root, whose replacement has revoked them.
-func (b *companyBuilder) loadReplacedChains() ([]*wire.CertificateChain, error) {
-	record, err := config.LoadFile(b.getPath(ReplacedCertificatesFile),
+// LoadReplacedChains returns what reissues in directory have replaced. It omits the chains of an earlier root than
+// root, whose replacement has revoked them.
+func LoadReplacedChains(directory string, root wire.Digest) ([]*wire.CertificateChain, error) {
+	record, err := config.LoadFile(filepath.Join(directory, ReplacedCertificatesFile),
 		func(encoded []byte) (record replacedCertificates, err error) {
 			if err = json.Unmarshal(encoded, &record); err == nil && record.RootFingerprint == "" {
 				err = errors.New("root_fingerprint is required")
@@ -131,7 +132,7 @@ func (b *companyBuilder) loadReplacedChains() ([]*wire.CertificateChain, error) 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; restore that file, or delete it and revoke the earlier CAs and operators yourself", err)
 	}
-	if record.RootFingerprint != pki.ComputeFingerprint(b.root.Certificate).String() {
+	if record.RootFingerprint != root.String() {
 		return nil, nil
 	}
 	return record.Chains, nil
