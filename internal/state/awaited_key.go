@@ -31,6 +31,7 @@ func (e *executor) revokeLastKey(record *wire.MembershipRecord, member int) wire
 		BarrierTimeNs:       e.head.TimeNs,
 		RevokedFingerprints: e.listRevokedAuthorities(e.getCompanyName(member)),
 	}}
+	e.limitInterimKeys(e.getCompanyName(member), e.keys[member].AwaitedKey)
 	return wire.Code_CODE_OK
 }
 

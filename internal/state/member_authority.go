@@ -31,7 +31,7 @@ func (m *Machine) ListMemberAuthorities(previous []*wire.MemberAuthority) ([]*wi
 			}
 			authority.CheckedSequence = state.loadCompany(company).GetInvalidationSequence()
 			key := buildRevocationKey(company, revokedFingerprint, authority.Fingerprint)
-			authority.IsRevoked = state.getBytes(key) != nil
+			authority.IsRevoked = state.getBytes(key) != nil || state.isAuthorityExcluded(member, authority)
 			authorities = append(authorities, authority)
 		}
 		return authorities, nil

@@ -59,12 +59,10 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 		e.saveRecord(buildNumberedKey(tableListStep, "", next.Version), step)
 		for member := range next.Members {
 			e.updateCompany(record, previous, member)
-			if previous.IsRemoved(member) && next.IsCandidate(member) && e.rules.Has(rules.UnconfirmedReturns) {
-				e.admitReturningReplica(member)
-			}
 		}
 		if entry != nil {
 			installEntry()
+			e.admitCandidateReplica(next.FindMember(entry.Member.Name))
 		}
 	}, wire.Code_CODE_OK
 }

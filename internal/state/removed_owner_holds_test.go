@@ -8,16 +8,19 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// listReadersOfRemovedOwner restores a source in which the removed org6 grants a namespace to org2 and org5. org5 has
+const removedOwnersNamespace = "org6/default"
+
+// restoreWithRemovedOwner restores a source in which the removed org6 grants a namespace to org2 and org5. org5 has
 // been removed and added since, and org1 claims the removal of both grants.
-func listReadersOfRemovedOwner(t *testing.T, revision rules.Revision) (readers []string) {
-	const namespace = "org6/default"
+func restoreWithRemovedOwner(t *testing.T, revision rules.Revision) *fixture {
+	const namespace = removedOwnersNamespace
 	options := pkitest.Options{MemberCount: 6, HasBaseRules: revision == rules.Base}
 	f := newEmptyFixture(t, pkitest.NewCluster(options), mvcc.NewMemoryStore())
 	f.rules = revision
@@ -46,11 +49,15 @@ func listReadersOfRemovedOwner(t *testing.T, revision rules.Revision) (readers [
 	epoch.Keys = append(epoch.Keys[:4:4], &wire.MemberKeys{}, &wire.MemberKeys{})
 	genesis.Epoch, f.Genesis = &epoch, &genesis
 	f.restoreUnderRules(revision, time.Hour, statements)
+	return f
+}
 
+func listReadersOfRemovedOwner(t *testing.T, revision rules.Revision) (readers []string) {
+	f := restoreWithRemovedOwner(t, revision)
 	snapshot := f.machine.database.OpenDurableSnapshot()
 	defer snapshot.Release()
 	records := openRecords(snapshot)
-	for _, grant := range listUnheldGrants(records.loadNamespace(namespace)) {
+	for _, grant := range listUnheldGrants(records.loadNamespace(removedOwnersNamespace)) {
 		readers = append(readers, grant.Principal)
 	}
 	return readers
@@ -59,6 +66,23 @@ func listReadersOfRemovedOwner(t *testing.T, revision rules.Revision) (readers [
 func TestRestoreHoldsGrantOfReturnedCompanyInNamespaceOfRemovedOne(t *testing.T) {
 	require.Equal(t, []string{"spiffe://org2.example/"}, listReadersOfRemovedOwner(t, rules.Current))
 	require.Len(t, listReadersOfRemovedOwner(t, rules.Base), 2)
+}
+
+func TestReturnedOwnerClearsHoldsAndKeepsItsEarlierCertificates(t *testing.T) {
+	const member = 5
+	f := restoreWithRemovedOwner(t, rules.Current)
+	f.decide(buildAddition(f.Companies[member].BuildEntry(f.now)))
+	f.requireResult(wire.Code_CODE_OK, f.signRotation(member))
+	listHolds := func() []*wire.Hold {
+		query := &wire.Query{Kind: &wire.Query_HoldList{HoldList: &wire.HoldListQuery{}}}
+		result, _ := f.readAt(f.Companies[member].Operator, query, mvcc.Latest)
+		require.Equal(t, wire.Code_CODE_OK, result.Code)
+		return result.HoldList.Holds
+	}
+	holds := listHolds()
+	require.Len(t, holds, 1)
+	f.requireConfirmation(wire.Code_CODE_OK, member, restore.CopyChange(holds[0].Change, basisCleared))
+	require.Empty(t, listHolds())
 }
 
 func TestRestoreHoldsGrantOfRemovedOwnerUnderProtocolVersion1(t *testing.T) {

@@ -41,23 +41,24 @@ func (e *executor) restoreTrust(approved *membership.Restore, previous *membersh
 		}
 	}
 	restoredAtS := restore.ComputeRestoreTime(e.members, statements)
+	returns := restore.FindReturns(previous.MemberList, approved.Plan.Members)
 	for member, entry := range e.members.Members {
+		initial := &wire.RestoredTrust{
+			RestoredAtS: restoredAtS, ClockSkewS: e.parameters.MaxClockSkewNs/int64(time.Second) + 1,
+		}
 		hasKeys := e.installLatestKeys(member, listKeys(member, pki.RoleIssuer), listKeys(member, pki.RoleRecovery))
 		// A company that has stayed removed since the source has withdrawn nothing, and cannot confirm.
 		if previous.IsRemoved(member) && entry.EqualVT(previous.Members[member]) {
 			if e.rules.Has(rules.RemovedOwnerHolds) {
-				e.holdReturnedGrants(entry.Name, outcome.Holds, restore.FindReturns(previous.MemberList, approved.Plan.Members))
+				e.holdReturnedGrants(entry.Name, outcome.Holds, returns, initial)
 			}
 			continue
 		}
-		e.updateCompanyRecord(entry.Name, func(record *wire.CompanyRecord) {
-			record.RestoredTrust = &wire.RestoredTrust{
-				IsConfirmed: hasKeys && statements[member].GetIsConfirmation(), IsApprover: statements[member] != nil,
-				WasVoter: e.members.IsVoter(member), RestoredAtS: restoredAtS,
-				ClockSkewS: e.parameters.MaxClockSkewNs/int64(time.Second) + 1,
-			}
-		})
+		initial.IsConfirmed = hasKeys && statements[member].GetIsConfirmation()
+		initial.IsApprover, initial.WasVoter = statements[member] != nil, e.members.IsVoter(member)
+		e.updateCompanyRecord(entry.Name, func(record *wire.CompanyRecord) { record.RestoredTrust = initial })
 		e.applyCompanyOutcome(entry.Name, outcome)
+		e.admitCandidateReplica(member)
 	}
 	// A signer's record does not say which CA has certified it, so each must send its chain again.
 	e.scanRange([]byte{tableSigner}, []byte{tableSigner + 1}, func(key, value []byte) bool {
@@ -70,13 +71,20 @@ func (e *executor) restoreTrust(approved *membership.Restore, previous *membersh
 }
 
 // holdReturnedGrants stores the holds of a removed owner on the grants of the members in returns. It ignores the other
-// holds, because that owner cannot clear a false one.
-func (e *executor) holdReturnedGrants(owner string, holds []*wire.Hold, returns map[int]wire.TrustBasis) {
+// holds, because that owner cannot clear a false one. An owner without a record of an earlier restore gets initial,
+// with which it can clear them after its return.
+func (e *executor) holdReturnedGrants(
+	owner string, holds []*wire.Hold, returns map[int]wire.TrustBasis, initial *wire.RestoredTrust,
+) {
 	holds = slices.DeleteFunc(slices.Clone(holds), func(hold *wire.Hold) bool {
 		_, hasReturned := returns[e.findPrincipalMember(hold.Change.Principal)]
 		return hold.Change.Kind != wire.TrustKind_TRUST_KIND_GRANT_LIMIT || !hasReturned
 	})
 	namespaces := e.updateHolds(owner, restore.Outcome{Holds: holds})
+	if len(namespaces) > 0 && e.loadCompany(owner).GetRestoredTrust() == nil {
+		initial.IsConfirmed, initial.IsUnchanged, initial.ChangeSequence = true, true, e.head.Sequence
+		e.updateCompanyRecord(owner, func(record *wire.CompanyRecord) { record.RestoredTrust = initial })
+	}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(namespaces))) {
 		e.restoreNamespace(name, nil)
 	}

@@ -71,8 +71,9 @@ func (q *queryEvaluator) listWorkloads(query *wire.WorkloadListQuery) *wire.Quer
 	q.scanRange(start, buildPrefixEnd(buildKey(tableWorkload, prefix)), func(key, value []byte) bool {
 		id, record := string(key[1:]), &wire.WorkloadRecord{}
 		q.decodeRecord(key, value, record)
-		// Neither a registration nor the revocation of an ID is ever undone, so no earlier result recurs.
-		isRevoked := q.getBytes(buildRevocationKey(company, revokedID, id)) != nil
+		// Only a confirmation undoes a revocation, by clearing a hold, and the reader's admission has observed that.
+		isRevoked := q.getBytes(buildRevocationKey(company, revokedID, id)) != nil ||
+			q.rules.Has(rules.HeldRevocations) && q.findPrincipalRevocation(id) != 0
 		result.Workloads = append(result.Workloads, &wire.Workload{Id: id, RegisteredAtNs: record.TimeNs, IsRevoked: isRevoked})
 		if len(result.Workloads) == wire.MaxPageCount {
 			result.List.NextAfter = id

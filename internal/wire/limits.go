@@ -60,7 +60,8 @@ const (
 
 	maxEpochHeaderBytes = 1 << 10
 	// maxMemberKeysBytes counts each fingerprint with its tag and length, and 128 bytes for the other fields.
-	maxMemberKeysBytes = MaxListedRevocationCount*(2+len(Digest{})) + 128
+	// An AwaitedKey has as many named CAs as revoked ones at most.
+	maxMemberKeysBytes = 2*MaxListedRevocationCount*(2+len(Digest{})) + 128
 )
 
 // Limits of a client connection.

@@ -675,6 +675,7 @@ type AwaitedKey struct {
 	BarrierTimeNs       int64                  `protobuf:"varint,2,opt,name=barrier_time_ns,json=barrierTimeNs,proto3" json:"barrier_time_ns,omitempty"`                // Its CA must not have expired by this log time.
 	RevokedFingerprints [][]byte               `protobuf:"bytes,3,rep,name=revoked_fingerprints,json=revokedFingerprints,proto3" json:"revoked_fingerprints,omitempty"` // It must not descend from these CAs and enrollment keys.
 	FirstEpoch          uint64                 `protobuf:"varint,4,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`                           // The number of the epoch that follows the barrier.
+	AuthorityLimit      *AuthorityLimit        `protobuf:"bytes,5,opt,name=authority_limit,json=authorityLimit,proto3" json:"authority_limit,omitempty"`                // Set if a restore limits the CAs of the member's replica.
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -737,6 +738,74 @@ func (x *AwaitedKey) GetFirstEpoch() uint64 {
 	return 0
 }
 
+func (x *AwaitedKey) GetAuthorityLimit() *AuthorityLimit {
+	if x != nil {
+		return x.AuthorityLimit
+	}
+	return nil
+}
+
+// AuthorityLimit says which CAs certify a company's replica after a restore (C5). One condition suffices.
+type AuthorityLimit struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	EarlierNotBeforeS   int64                  `protobuf:"varint,1,opt,name=earlier_not_before_s,json=earlierNotBeforeS,proto3" json:"earlier_not_before_s,omitempty"`       // Its NotBefore is later than this, so the root has signed it after the restore.
+	NamedFingerprints   [][]byte               `protobuf:"bytes,2,rep,name=named_fingerprints,json=namedFingerprints,proto3" json:"named_fingerprints,omitempty"`            // The root has named it.
+	DescribedNotBeforeS int64                  `protobuf:"varint,3,opt,name=described_not_before_s,json=describedNotBeforeS,proto3" json:"described_not_before_s,omitempty"` // This is its NotBefore: the root has signed it with the issuer's wrapping key.
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *AuthorityLimit) Reset() {
+	*x = AuthorityLimit{}
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthorityLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthorityLimit) ProtoMessage() {}
+
+func (x *AuthorityLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthorityLimit.ProtoReflect.Descriptor instead.
+func (*AuthorityLimit) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AuthorityLimit) GetEarlierNotBeforeS() int64 {
+	if x != nil {
+		return x.EarlierNotBeforeS
+	}
+	return 0
+}
+
+func (x *AuthorityLimit) GetNamedFingerprints() [][]byte {
+	if x != nil {
+		return x.NamedFingerprints
+	}
+	return nil
+}
+
+func (x *AuthorityLimit) GetDescribedNotBeforeS() int64 {
+	if x != nil {
+		return x.DescribedNotBeforeS
+	}
+	return 0
+}
+
 // EpochClaim is what a signing certificate states about the epoch in which its key was requested (W3).
 // A claim with neither cluster_id nor origin_digest is that of a key that only binds channels.
 type EpochClaim struct {
@@ -752,7 +821,7 @@ type EpochClaim struct {
 
 func (x *EpochClaim) Reset() {
 	*x = EpochClaim{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +833,7 @@ func (x *EpochClaim) String() string {
 func (*EpochClaim) ProtoMessage() {}
 
 func (x *EpochClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[9]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +846,7 @@ func (x *EpochClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochClaim.ProtoReflect.Descriptor instead.
 func (*EpochClaim) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *EpochClaim) GetFormatVersion() uint32 {
@@ -821,7 +890,7 @@ type KeyState struct {
 
 func (x *KeyState) Reset() {
 	*x = KeyState{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +902,7 @@ func (x *KeyState) String() string {
 func (*KeyState) ProtoMessage() {}
 
 func (x *KeyState) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[10]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +915,7 @@ func (x *KeyState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyState.ProtoReflect.Descriptor instead.
 func (*KeyState) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyState) GetGeneration() uint64 {
@@ -888,7 +957,7 @@ type Epoch struct {
 
 func (x *Epoch) Reset() {
 	*x = Epoch{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +969,7 @@ func (x *Epoch) String() string {
 func (*Epoch) ProtoMessage() {}
 
 func (x *Epoch) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[11]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +982,7 @@ func (x *Epoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Epoch.ProtoReflect.Descriptor instead.
 func (*Epoch) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Epoch) GetFormatVersion() uint32 {
@@ -983,7 +1052,7 @@ type MemberSignature struct {
 
 func (x *MemberSignature) Reset() {
 	*x = MemberSignature{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[12]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1064,7 @@ func (x *MemberSignature) String() string {
 func (*MemberSignature) ProtoMessage() {}
 
 func (x *MemberSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[12]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1077,7 @@ func (x *MemberSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberSignature.ProtoReflect.Descriptor instead.
 func (*MemberSignature) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MemberSignature) GetMember() uint32 {
@@ -1038,7 +1107,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_heptad_v1_member_list_proto_msgTypes[13]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1119,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_member_list_proto_msgTypes[13]
+	mi := &file_heptad_v1_member_list_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1132,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_member_list_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Binding) GetChannelChain() *CertificateChain {
@@ -1157,14 +1226,19 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\fis_suspended\x18\x04 \x01(\bR\visSuspended\x126\n" +
 	"\vawaited_key\x18\x05 \x01(\v2\x15.heptad.v1.AwaitedKeyR\n" +
-	"awaitedKey\"\xaf\x01\n" +
+	"awaitedKey\"\xf3\x01\n" +
 	"\n" +
 	"AwaitedKey\x12%\n" +
 	"\x0ebarrier_digest\x18\x01 \x01(\fR\rbarrierDigest\x12&\n" +
 	"\x0fbarrier_time_ns\x18\x02 \x01(\x03R\rbarrierTimeNs\x121\n" +
 	"\x14revoked_fingerprints\x18\x03 \x03(\fR\x13revokedFingerprints\x12\x1f\n" +
 	"\vfirst_epoch\x18\x04 \x01(\x04R\n" +
-	"firstEpoch\"\xa6\x01\n" +
+	"firstEpoch\x12B\n" +
+	"\x0fauthority_limit\x18\x05 \x01(\v2\x19.heptad.v1.AuthorityLimitR\x0eauthorityLimit\"\xa5\x01\n" +
+	"\x0eAuthorityLimit\x12/\n" +
+	"\x14earlier_not_before_s\x18\x01 \x01(\x03R\x11earlierNotBeforeS\x12-\n" +
+	"\x12named_fingerprints\x18\x02 \x03(\fR\x11namedFingerprints\x123\n" +
+	"\x16described_not_before_s\x18\x03 \x01(\x03R\x13describedNotBeforeS\"\xa6\x01\n" +
 	"\n" +
 	"EpochClaim\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1214,7 +1288,7 @@ func file_heptad_v1_member_list_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_member_list_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_heptad_v1_member_list_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_heptad_v1_member_list_proto_goTypes = []any{
 	(Standing)(0),            // 0: heptad.v1.Standing
 	(*Member)(nil),           // 1: heptad.v1.Member
@@ -1226,11 +1300,12 @@ var file_heptad_v1_member_list_proto_goTypes = []any{
 	(*Genesis)(nil),          // 7: heptad.v1.Genesis
 	(*MemberKeys)(nil),       // 8: heptad.v1.MemberKeys
 	(*AwaitedKey)(nil),       // 9: heptad.v1.AwaitedKey
-	(*EpochClaim)(nil),       // 10: heptad.v1.EpochClaim
-	(*KeyState)(nil),         // 11: heptad.v1.KeyState
-	(*Epoch)(nil),            // 12: heptad.v1.Epoch
-	(*MemberSignature)(nil),  // 13: heptad.v1.MemberSignature
-	(*Binding)(nil),          // 14: heptad.v1.Binding
+	(*AuthorityLimit)(nil),   // 10: heptad.v1.AuthorityLimit
+	(*EpochClaim)(nil),       // 11: heptad.v1.EpochClaim
+	(*KeyState)(nil),         // 12: heptad.v1.KeyState
+	(*Epoch)(nil),            // 13: heptad.v1.Epoch
+	(*MemberSignature)(nil),  // 14: heptad.v1.MemberSignature
+	(*Binding)(nil),          // 15: heptad.v1.Binding
 }
 var file_heptad_v1_member_list_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Member.standing:type_name -> heptad.v1.Standing
@@ -1243,15 +1318,16 @@ var file_heptad_v1_member_list_proto_depIdxs = []int32{
 	5,  // 7: heptad.v1.Genesis.members:type_name -> heptad.v1.GenesisMember
 	6,  // 8: heptad.v1.Genesis.parameters:type_name -> heptad.v1.Parameters
 	9,  // 9: heptad.v1.MemberKeys.awaited_key:type_name -> heptad.v1.AwaitedKey
-	11, // 10: heptad.v1.EpochClaim.members:type_name -> heptad.v1.KeyState
-	8,  // 11: heptad.v1.Epoch.keys:type_name -> heptad.v1.MemberKeys
-	3,  // 12: heptad.v1.Binding.channel_chain:type_name -> heptad.v1.CertificateChain
-	3,  // 13: heptad.v1.Binding.signing_chain:type_name -> heptad.v1.CertificateChain
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 10: heptad.v1.AwaitedKey.authority_limit:type_name -> heptad.v1.AuthorityLimit
+	12, // 11: heptad.v1.EpochClaim.members:type_name -> heptad.v1.KeyState
+	8,  // 12: heptad.v1.Epoch.keys:type_name -> heptad.v1.MemberKeys
+	3,  // 13: heptad.v1.Binding.channel_chain:type_name -> heptad.v1.CertificateChain
+	3,  // 14: heptad.v1.Binding.signing_chain:type_name -> heptad.v1.CertificateChain
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_member_list_proto_init() }
@@ -1265,7 +1341,7 @@ func file_heptad_v1_member_list_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_member_list_proto_rawDesc), len(file_heptad_v1_member_list_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

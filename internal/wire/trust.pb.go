@@ -544,6 +544,8 @@ type RestoredTrust struct {
 	Authorities          [][]byte               `protobuf:"bytes,7,rep,name=authorities,proto3" json:"authorities,omitempty"`                       // Fingerprints of the earlier CAs that its root has named.
 	HeldWorkloadsBeforeS int64                  `protobuf:"varint,8,opt,name=held_workloads_before_s,json=heldWorkloadsBeforeS,proto3" json:"held_workloads_before_s,omitempty"`
 	HeldOperatorsBeforeS int64                  `protobuf:"varint,9,opt,name=held_operators_before_s,json=heldOperatorsBeforeS,proto3" json:"held_operators_before_s,omitempty"`
+	IsUnchanged          bool                   `protobuf:"varint,10,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`                             // The company has stayed removed since the source, so its earlier CAs need no naming.
+	DescribedNotBeforeS  int64                  `protobuf:"varint,11,opt,name=described_not_before_s,json=describedNotBeforeS,proto3" json:"described_not_before_s,omitempty"` // See AuthorityLimit. If it is zero, any CA certifies a candidate's replica.
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -637,6 +639,20 @@ func (x *RestoredTrust) GetHeldWorkloadsBeforeS() int64 {
 func (x *RestoredTrust) GetHeldOperatorsBeforeS() int64 {
 	if x != nil {
 		return x.HeldOperatorsBeforeS
+	}
+	return 0
+}
+
+func (x *RestoredTrust) GetIsUnchanged() bool {
+	if x != nil {
+		return x.IsUnchanged
+	}
+	return false
+}
+
+func (x *RestoredTrust) GetDescribedNotBeforeS() int64 {
+	if x != nil {
+		return x.DescribedNotBeforeS
 	}
 	return 0
 }
@@ -785,7 +801,7 @@ const file_heptad_v1_trust_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\v2\x16.heptad.v1.TrustChangeR\x05after\"T\n" +
 	"\bHoldList\x12%\n" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.heptad.v1.HoldR\x05holds\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xef\x02\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xc7\x03\n" +
 	"\rRestoredTrust\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12!\n" +
 	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -797,7 +813,10 @@ const file_heptad_v1_trust_proto_rawDesc = "" +
 	"clockSkewS\x12 \n" +
 	"\vauthorities\x18\a \x03(\fR\vauthorities\x125\n" +
 	"\x17held_workloads_before_s\x18\b \x01(\x03R\x14heldWorkloadsBeforeS\x125\n" +
-	"\x17held_operators_before_s\x18\t \x01(\x03R\x14heldOperatorsBeforeS\"P\n" +
+	"\x17held_operators_before_s\x18\t \x01(\x03R\x14heldOperatorsBeforeS\x12!\n" +
+	"\fis_unchanged\x18\n" +
+	" \x01(\bR\visUnchanged\x123\n" +
+	"\x16described_not_before_s\x18\v \x01(\x03R\x13describedNotBeforeS\"P\n" +
 	"\n" +
 	"RootSigned\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12 \n" +

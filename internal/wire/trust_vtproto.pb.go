@@ -177,6 +177,8 @@ func (m *RestoredTrust) CloneVT() *RestoredTrust {
 	r.ClockSkewS = m.ClockSkewS
 	r.HeldWorkloadsBeforeS = m.HeldWorkloadsBeforeS
 	r.HeldOperatorsBeforeS = m.HeldOperatorsBeforeS
+	r.IsUnchanged = m.IsUnchanged
+	r.DescribedNotBeforeS = m.DescribedNotBeforeS
 	if rhs := m.Authorities; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -471,6 +473,12 @@ func (this *RestoredTrust) EqualVT(that *RestoredTrust) bool {
 		return false
 	}
 	if this.HeldOperatorsBeforeS != that.HeldOperatorsBeforeS {
+		return false
+	}
+	if this.IsUnchanged != that.IsUnchanged {
+		return false
+	}
+	if this.DescribedNotBeforeS != that.DescribedNotBeforeS {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -927,6 +935,21 @@ func (m *RestoredTrust) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DescribedNotBeforeS != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DescribedNotBeforeS))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IsUnchanged {
+		i--
+		if m.IsUnchanged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.HeldOperatorsBeforeS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldOperatorsBeforeS))
 		i--
@@ -1267,6 +1290,12 @@ func (m *RestoredTrust) SizeVT() (n int) {
 	}
 	if m.HeldOperatorsBeforeS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldOperatorsBeforeS))
+	}
+	if m.IsUnchanged {
+		n += 2
+	}
+	if m.DescribedNotBeforeS != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DescribedNotBeforeS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2389,6 +2418,45 @@ func (m *RestoredTrust) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldOperatorsBeforeS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnchanged = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescribedNotBeforeS", wireType)
+			}
+			m.DescribedNotBeforeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DescribedNotBeforeS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3726,6 +3794,45 @@ func (m *RestoredTrust) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HeldOperatorsBeforeS |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchanged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnchanged = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescribedNotBeforeS", wireType)
+			}
+			m.DescribedNotBeforeS = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DescribedNotBeforeS |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

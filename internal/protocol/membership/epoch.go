@@ -52,7 +52,8 @@ func DecodeEpoch(encoded []byte, clusterID wire.Digest, members *MemberList) (*E
 	for member, keys := range message.Keys {
 		if awaited := keys.AwaitedKey; awaited != nil {
 			mayAwait := len(keys.ActiveKey)+len(keys.StandbyKey) == 0 && !keys.IsSuspended && members.IsVoter(member)
-			isWithinLimit := len(awaited.RevokedFingerprints) <= wire.MaxListedRevocationCount
+			isWithinLimit := len(awaited.RevokedFingerprints) <= wire.MaxListedRevocationCount &&
+				len(awaited.AuthorityLimit.GetNamedFingerprints()) <= MaxAuthorityCount
 			if !mayAwait || !isWithinLimit || len(awaited.BarrierDigest) != len(wire.Digest{}) {
 				return nil, fmt.Errorf("%w: member=%d has an invalid awaited_key", ErrInvalidEpoch, member)
 			}

@@ -67,7 +67,17 @@ func (e *Epoch) IsVotingKey(member int, identity *Identity) bool {
 	}
 	// The holder of an expired CA could otherwise sign a leaf with an earlier date.
 	hasAuthorityExpired := claim.AuthorityNotAfter.Before(time.Unix(0, awaited.BarrierTimeNs))
-	return !hasAuthorityExpired && !slices.ContainsFunc(awaited.RevokedFingerprints, isRevoked)
+	return !hasAuthorityExpired && !slices.ContainsFunc(awaited.RevokedFingerprints, isRevoked) &&
+		IsTrustedAuthority(awaited.AuthorityLimit, identity.RootSigned)
+}
+
+// IsTrustedAuthority reports whether limit, which may be nil, lets authority certify a replica's keys after a restore (C5).
+func IsTrustedAuthority(limit *wire.AuthorityLimit, authority *wire.RootSigned) bool {
+	notBeforeS := authority.GetNotBeforeS()
+	isDescribed := notBeforeS != 0 && notBeforeS == limit.GetDescribedNotBeforeS()
+	isAuthority := func(named []byte) bool { return bytes.Equal(named, authority.GetFingerprint()) }
+	return limit == nil || notBeforeS > limit.EarlierNotBeforeS || isDescribed ||
+		slices.ContainsFunc(limit.NamedFingerprints, isAuthority)
 }
 
 // ResolveSigningKey returns the key that must verify a member's signature in this epoch, and the Ed25519 signature.

@@ -142,7 +142,7 @@ const (
 	UnprunedCopies = Feature(Revision4)
 	// DeletedDefaultExpiry: a deleted version records and reports the default expiry that it had.
 	DeletedDefaultExpiry = Feature(Revision4)
-	// UnconfirmedReturns: the replica of a company that returns is admitted before that company confirms a restore.
+	// UnconfirmedReturns: one earlier CA certifies a candidate's replica before its company confirms a restore.
 	UnconfirmedReturns = Feature(Revision4)
 	// DeletedScopeKeys: a scope neither uses nor lists the retained data keys of a deleted scope of its name.
 	DeletedScopeKeys = Feature(Revision4)
@@ -168,6 +168,8 @@ const (
 	RetainedExpiry = Feature(Revision4)
 	// RemovedOwnerHolds: a restore holds a returned company's grants in the namespaces of a removed one.
 	RemovedOwnerHolds = Feature(Revision4)
+	// HeldRevocations: the list of workloads and an epoch's limits on interim keys follow a restore's admission.
+	HeldRevocations = Feature(Revision4)
 )
 
 // Has reports whether the revision includes feature.
