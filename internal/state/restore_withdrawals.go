@@ -93,6 +93,18 @@ func ListLaterBlocks(known mvcc.Reader, company string, sequence uint64) (change
 	return changes, records.err
 }
 
+// ListOwnedGrants returns the grants in the company's scopes that no hold withdraws, and the sequence number of source.
+func ListOwnedGrants(source mvcc.Reader, company string) (scopes []*wire.ScopeGrants, sequence uint64, err error) {
+	records := openRecords(source)
+	scanRecords(records, tableNamespace, func(name string, record *wire.NamespaceRecord) {
+		if audit.GetOwner(name) == company && len(record.Grants) > 0 {
+			scopes = append(scopes, &wire.ScopeGrants{Scope: name, Grants: listUnheldGrants(record)})
+		}
+	})
+	sequence = records.loadHead().Sequence
+	return scopes, sequence, records.err
+}
+
 // ListForeignGrants returns, without a basis, the removal of each grant in source that a removal of member ends.
 func ListForeignGrants(source mvcc.Reader, member int) (changes []*wire.TrustChange, err error) {
 	records := openRecords(source)

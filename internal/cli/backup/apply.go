@@ -70,7 +70,8 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 		return nil
 	}
 	if c.findOwnApproval(genesis.Restore).GetStatement().GetIsConfirmation() {
-		if err := c.saveConfirmedWithdrawals(genesis.ClusterID, 0, nil); err != nil { // For hasConfirmedSince.
+		err := c.saveConfirmedWithdrawals(genesis.ClusterID, 0, nil) // For hasConfirmedSince.
+		if err := errors.Join(err, os.RemoveAll(c.getDiskGrantsPath())); err != nil {
 			return err
 		}
 	}
@@ -167,6 +168,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		return err
 	}
 	var pending []*wire.TrustChange
+	var diskGrants *wire.QueryResult
 	buildData := func(directory *datadir.Directory, store *kvstore.Store) error {
 		for _, key := range keys {
 			if err := directory.SaveSigningKey(key); err != nil {
@@ -178,7 +180,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 				return nil
 			}
 			if options.isReturn {
-				pending, err = c.listMissedWithdrawals(plan)
+				pending, diskGrants, err = c.listMissedWithdrawals(plan)
 				return err
 			}
 			comparison := &diskComparison{Company: c, approved: genesis.Restore, source: source, sourceState: sourceState}
@@ -202,6 +204,11 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		}
 		if err := c.savePendingWithdrawals(genesis.Restore, source, pending); err != nil {
 			return err
+		}
+		if diskGrants != nil {
+			if err := config.WriteFile(c.getDiskGrantsPath(), wire.Encode(diskGrants), config.PrivateFileMode); err != nil {
+				return err
+			}
 		}
 		return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
 	})

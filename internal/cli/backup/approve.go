@@ -106,7 +106,13 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 			if isUnconfirmed, err := state.IsUnconfirmed(reader, c.replica.Company); err != nil {
 				return err
 			} else if isUnconfirmed {
-				approval.Body.Statement.IsConfirmation = options.ConfirmsWithoutJournal
+				removals, err := c.listGrantsRemovedFromSource(reader)
+				if err != nil {
+					return err
+				}
+				statement := approval.Body.Statement
+				statement.Changes = restore.CompactChanges(append(statement.Changes, removals...))
+				statement.IsConfirmation = options.ConfirmsWithoutJournal
 			}
 			approval.Body.Statement.Changes, err = state.RemoveRedundantChanges(reader, approval.Body.Statement.Changes)
 			return err

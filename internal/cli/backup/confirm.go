@@ -29,6 +29,7 @@ type Cluster interface {
 	ReadHoldPage(ctx context.Context, query []byte) ([]byte, error)
 	ConfirmTrust(ctx context.Context, statement, rootSignature []byte) (client.WriteResult, error)
 	RevokeUnconfirmedKeys(ctx context.Context, statement []byte) error
+	ListGrants(ctx context.Context, filter client.GrantFilter) ([]client.ScopedGrant, error)
 }
 
 // Confirmer acts for a company in a restored cluster. It needs only the root, because the restore may admit none of the
@@ -130,7 +131,7 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 		return nil, fmt.Errorf("the confirmation is saved, but signing keys under a CA that it does not name may still "+
 			"vote; repeat it: %w", err)
 	}
-	return changes, os.RemoveAll(c.getPendingPath())
+	return changes, errors.Join(os.RemoveAll(c.getPendingPath()), os.RemoveAll(c.getDiskGrantsPath()))
 }
 
 func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options ConfirmOptions) ([]*wire.TrustChange, error) {
@@ -144,6 +145,13 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 	list, err := ListHolds(ctx, cluster)
 	if err != nil {
 		return nil, err
+	}
+	if !list.IsConfirmed { // Afterward, the cluster may have later grants than the disk.
+		removals, err := c.listGrantsRemovedFromCluster(ctx, cluster)
+		if err != nil {
+			return nil, err
+		}
+		pending = append(pending, removals...)
 	}
 	isKnownID := map[string]bool{}
 	isCleared := func(change *wire.TrustChange) bool {

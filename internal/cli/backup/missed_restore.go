@@ -34,29 +34,32 @@ func (c *Company) checkMissedRestore(genesis *membership.Genesis) error {
 }
 
 // listMissedWithdrawals returns the revocations and blocks on the disk of a company that has no source to compare it
-// with. Only the source would show a removed grant, so those come from the issuer's journal alone.
-func (c *Company) listMissedWithdrawals(plan *membership.RestorePlan) (changes []*wire.TrustChange, err error) {
+// with, and the result of readDiskGrants.
+func (c *Company) listMissedWithdrawals(
+	plan *membership.RestorePlan,
+) (changes []*wire.TrustChange, grants *wire.QueryResult, err error) {
 	sequence := plan.Sequence
 	if c.hasMissedRestore(plan) {
 		sequence = 0 // That of the first missed restore's source is unknown.
 	}
 	movedName, movedErr := c.selectMovedData()
 	if movedErr != nil {
-		return nil, movedErr
+		return nil, nil, movedErr
 	}
 	err = c.useDiskState(movedName, mvcc.Latest, func(disk *diskState) (err error) {
 		changes, err = c.listDiskChanges(disk, func(known mvcc.Reader) ([]*wire.TrustChange, error) {
 			revocations, _, revocationErr := state.ListLaterWithdrawals(known, sequence, plan.Members)
 			blocks, blockErr := state.ListLaterBlocks(known, c.replica.Company, sequence)
-			return append(revocations, blocks...), errors.Join(revocationErr, blockErr)
+			var grantErr error
+			grants, grantErr = c.readDiskGrants(known, sequence)
+			return append(revocations, blocks...), errors.Join(revocationErr, blockErr, grantErr)
 		})
 		return err
 	})
 	// An interrupted call leaves the new cluster's directory, and has saved the changes before.
 	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) && !errors.Is(err, datadir.ErrWrongOwner) {
-		return nil, fmt.Errorf("read the withdrawals of trust in %s (to continue without them, move it elsewhere): %w",
+		return nil, nil, fmt.Errorf("read the withdrawals of trust in %s (to continue without them, move it elsewhere): %w",
 			c.replica.DataDirectory, err)
 	}
-
-	return changes, nil
+	return changes, grants, nil
 }

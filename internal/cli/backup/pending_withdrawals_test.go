@@ -2,15 +2,16 @@ package backup
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -101,20 +102,42 @@ func TestEnterKeepsWithdrawalsThatOnlyDiskHolds(t *testing.T) {
 
 func TestEnterKeepsRemovedGrantThatOnlyDiskHolds(t *testing.T) {
 	c := newTestCluster(t)
-	const principal = "spiffe://org5.example/removed"
-	grant := &wire.SetGrant{Namespace: "org5/default", Grant: &wire.Grant{Principal: principal, CanRead: true}}
-	removal := &wire.RemoveGrant{Namespace: "org5/default", Principal: principal}
-	first := c.buildBlock(nil,
-		c.signOperation(lastMember, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: grant}}))
-	second := c.buildBlock(first,
+	const namespace, prefix = "org5/default", "spiffe://org5.example/"
+	signGrant := func(name string, grant *wire.Grant) *operation.Request {
+		grant.Principal = prefix + name
+		set := &wire.SetGrant{Namespace: namespace, Grant: grant}
+		return c.signOperation(lastMember, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: set}})
+	}
+	cluster, requests := &recordingCluster{}, []*operation.Request{}
+	for _, name := range []string{"kept", "reduced", "removed", "shortened"} {
+		requests = append(requests, signGrant(name, &wire.Grant{CanRead: true, CanWrite: true}))
+		grant := client.Grant{Grantee: prefix + name, Permission: client.PermissionReadWrite}
+		cluster.grants = append(cluster.grants, client.ScopedGrant{Scope: namespace, Grant: grant})
+	}
+	removal := &wire.RemoveGrant{Namespace: namespace, Principal: prefix + "removed"}
+	expiring := &wire.Grant{Permissions: uint32(client.PermissionReadWrite), ExpiresAtNs: c.now.Add(time.Hour).UnixNano()}
+	first := c.buildBlock(nil, requests...)
+	second := c.buildBlock(first, signGrant("reduced", &wire.Grant{CanRead: true}), signGrant("shortened", expiring),
 		c.signOperation(lastMember, &wire.Operation{Kind: &wire.Operation_RemoveGrant{RemoveGrant: removal}}))
 	c.writeWAL(lastMember, c.buildDecisionRecords(0, first, second))
 	genesis, trustPath := c.restoreAndReadmitLastMember()
-	require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
-	pending := c.listPending(lastMember)
-	knownbugtest.ExpectFailure(t, `{} does not contain "TRUST_KIND_GRANT_LIMIT`, func(t require.TestingT) {
-		require.Contains(t, pending, "TRUST_KIND_GRANT_LIMIT "+principal)
-	})
+	for range 2 {
+		require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
+	}
+
+	confirmer, err := c.loadCompany(lastMember).NewConfirmer(c.getPath(lastMember, provisioning.RootFile), c.now)
+	require.NoError(t, err)
+	changes, err := confirmer.ConfirmTrust(t.Context(), cluster, ConfirmOptions{})
+	require.NoError(t, err)
+	limits := map[string]client.Permission{}
+	for _, change := range changes {
+		if change.Kind == wire.TrustKind_TRUST_KIND_GRANT_LIMIT {
+			limits[strings.TrimPrefix(change.Principal, prefix)] = client.Permission(change.Permissions)
+		}
+	}
+	require.Equal(t, map[string]client.Permission{"reduced": client.PermissionRead, "removed": 0, "shortened": 0}, limits)
+	require.Contains(t, cluster.principals, prefix+"removed")
+	require.NoFileExists(t, c.getPath(lastMember, provisioning.DiskGrantsFile))
 }
 
 // restoreAgain applies r at the first four companies, and returns their next restore, which they have approved.

@@ -19,6 +19,11 @@ import (
 type recordingCluster struct {
 	sequence   uint64
 	principals []string
+	grants     []client.ScopedGrant
+}
+
+func (r *recordingCluster) ListGrants(context.Context, client.GrantFilter) ([]client.ScopedGrant, error) {
+	return r.grants, nil
 }
 
 func (r *recordingCluster) ReadHoldPage(context.Context, []byte) ([]byte, error) { return nil, nil }
