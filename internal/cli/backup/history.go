@@ -50,9 +50,10 @@ func verifyHistory(summary state.Summary, tail *wire.LogTail) (history, error) {
 	if sequence, digest := h.getLastBlock(); (len(tail.Blocks) > 0 || ballot.Sequence >= sequence) && wire.Digest(ballot.Digest) != digest {
 		return h, fmt.Errorf("the certificate of the log's tail does not name its last block, %d", sequence)
 	}
-	// A replica replies for membership commands only after their decision is durable (O5).
+	// A replica replies for membership commands only after their decision is durable (O5). A child proves that decision.
 	if index := slices.IndexFunc(h.lockedBlocks, func(block *operation.Block) bool {
-		return block.HasMembershipCommands() || !block.IsExecutableIn(summary.Epoch.Number)
+		isDecided := phase == wire.Phase_PHASE_COMMIT || block.Sequence < ballot.Sequence
+		return (block.HasMembershipCommands() && !isDecided) || !block.IsExecutableIn(summary.Epoch.Number)
 	}); index >= 0 {
 		h.lockedBlocks = h.lockedBlocks[:index]
 	}

@@ -34,8 +34,8 @@ func (c *Company) ExportWithLaterBlocks(
 	}
 	err = c.useDiskState(movedName, sequence, func(disk *diskState) error {
 		if whole, err := verifyHistory(disk.history.Summary, tail); err != nil || whole.getLastSequence() != lastSequence {
-			return fmt.Errorf("%w: no certificate of the epoch of sequence %d covers the blocks up to %d, "+
-				"or one of them has a membership command", membership.ErrInvalidRestore, sequence, lastSequence)
+			return fmt.Errorf("%w: no certificate of the epoch of sequence %d covers the blocks up to %d",
+				membership.ErrInvalidRestore, sequence, lastSequence)
 		}
 		info, err = c.writeExport(ctx, disk.store, disk.history.Members, tail, path, progress)
 		return err
