@@ -136,7 +136,8 @@ func isRootSignatureLater(trust *wire.RestoredTrust, identity *membership.Identi
 func (e *executor) admitCandidateReplica(member int) {
 	company := e.getCompanyName(member)
 	current := e.loadCompany(company)
-	if !e.rules.Has(rules.UnconfirmedReturns) || !e.members.IsCandidate(member) || !isUnconfirmed(current.GetRestoredTrust()) {
+	if !e.rules.Has(rules.UnconfirmedReturns) || !e.members.IsCandidate(member) ||
+		!isUnconfirmed(current.GetRestoredTrust()) {
 		return
 	}
 	var notBeforeS int64

@@ -71,7 +71,7 @@ func (e *Epoch) IsVotingKey(member int, identity *Identity) bool {
 		IsTrustedAuthority(awaited.AuthorityLimit, identity.RootSigned)
 }
 
-// IsTrustedAuthority reports whether limit, which may be nil, lets authority certify a replica's keys after a restore (C5).
+// IsTrustedAuthority reports whether a restore's limit, which may be nil, lets authority certify a replica (C5).
 func IsTrustedAuthority(limit *wire.AuthorityLimit, authority *wire.RootSigned) bool {
 	notBeforeS := authority.GetNotBeforeS()
 	isDescribed := notBeforeS != 0 && notBeforeS == limit.GetDescribedNotBeforeS()
