@@ -101,8 +101,7 @@ func (m *Machine) PersistHead(pending []*mvcc.PendingCheckpoint) error {
 	return nil
 }
 
-// AdvanceCheckpoint executes blocks on the checkpoint of store, and calls PersistHead. No block may end the epoch,
-// because callers have checked the member list of that checkpoint.
+// AdvanceCheckpoint executes blocks on the checkpoint of store, and calls PersistHead.
 func AdvanceCheckpoint(store mvcc.Store, genesis *membership.Genesis, blocks []*operation.Block) error {
 	if len(blocks) == 0 {
 		return nil
@@ -113,14 +112,10 @@ func AdvanceCheckpoint(store mvcc.Store, genesis *membership.Genesis, blocks []*
 	}
 	defer machine.database.Close()
 	var pending []*mvcc.PendingCheckpoint
-	epoch := machine.GetHead().Epoch.Number
 	for _, block := range blocks {
 		execution, err := machine.Execute(block)
 		if err != nil {
 			return err
-		}
-		if machine.GetHead().Epoch.Number != epoch {
-			return fmt.Errorf("%w: sequence=%d ends epoch=%d", ErrUnexpectedBlock, block.Sequence, epoch)
 		}
 		if execution.Checkpoint != nil {
 			pending = append(pending, execution.Checkpoint)

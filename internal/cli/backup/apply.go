@@ -314,7 +314,17 @@ func (f *File) copyInto(ctx context.Context, store mvcc.Store, genesis *membersh
 	if err := f.copyChunks(ctx, store, progress); err != nil {
 		return err
 	}
-	return state.AdvanceCheckpoint(store, genesis, f.history.lockedBlocks)
+	if err := state.AdvanceCheckpoint(store, genesis, f.history.lockedBlocks); err != nil {
+		return err
+	}
+	// The callers have checked the member list from before those blocks.
+	return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error {
+		summary, err := state.ReadSummary(snapshot)
+		if err == nil && summary.Epoch.Number != f.history.Epoch.Number {
+			return fmt.Errorf("%w: %s: its later blocks end epoch %d", ErrInvalidBackup, f.GetPath(), f.history.Epoch.Number)
+		}
+		return err
+	})
 }
 
 func (f *File) copyChunks(ctx context.Context, store mvcc.Store, progress Progress) error {

@@ -92,7 +92,7 @@ func TestSourceWhoseTailEndsTheEpochIsRefused(t *testing.T) {
 		_, err := company.writeExport(t.Context(), disk.store, disk.history.Members, tail, path, nil)
 		return err
 	}))
-	require.ErrorIs(t, c.planRestore(1, path).approvePlan(1, ApprovalOptions{}), state.ErrUnexpectedBlock)
+	require.ErrorContains(t, c.planRestore(1, path).approvePlan(1, ApprovalOptions{}), "its later blocks end epoch 0")
 }
 
 func TestLaggingSurvivorConfirmsSourceOfLaterEpoch(t *testing.T) {
