@@ -6,6 +6,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/pacemaker"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -16,6 +17,8 @@ type fetch struct {
 	source int
 	// awaitedSource was asked last, or is sending the run of blocks that this one continues.
 	awaitedSource int
+	// askedSources have been asked so far.
+	askedSources quorum.MemberSet
 	// The first request is sent at startTime; sendTime is that of the latest one.
 	startTime, sendTime time.Time
 	// isRequired reports that the next vote or commit waits for this body.
@@ -107,6 +110,7 @@ func (c *Core) sendFetches() {
 		}
 		if isFirstRequest {
 			requestCount++
+			entry.startTime = c.Clock.Now
 		}
 		source := c.findReachableMember(entry.source)
 		request := &wire.BlockRequest{Sequence: entry.block.Sequence, Digest: entry.block.Digest[:]}
@@ -118,6 +122,7 @@ func (c *Core) sendFetches() {
 		}
 		c.Outbox.Send(source, &wire.PeerMessage{Body: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
 		entry.source, entry.awaitedSource, entry.sendTime = source+1, source, c.Clock.Now
+		entry.askedSources.Add(source)
 		c.Clock.Schedule(c.getFetchInterval())
 	}
 }
@@ -131,7 +136,15 @@ func (c *Core) isBlockInTransit(entry *fetch) bool {
 		return true
 	}
 	if entry.sendTime.IsZero() {
-		return c.pacemaker.IsTransferAllowed(pacemaker.MaxTransferTime) && c.IsAwaitingResponse(c.getPrimary(), entry.startTime, 0)
+		// The primary's bytes can be the block's proposal only until that has arrived.
+		isProposalAwaited := !entry.hasCompactProposal && c.pacemaker.IsTransferAllowed(pacemaker.MaxTransferTime)
+		return isProposalAwaited && c.IsAwaitingResponse(c.getPrimary(), entry.startTime, 0)
+	}
+	// On a full link, a response begins to arrive only after the next member has been asked.
+	for source := range entry.askedSources.All() {
+		if c.IsAwaitingResponse(source, entry.startTime, 0) {
+			return true
+		}
 	}
 	return c.IsAwaitingResponse(entry.awaitedSource, entry.sendTime, c.getFetchInterval())
 }

@@ -35,10 +35,21 @@ func TestV4ReportedSlowDiskExtendsDeadlineOnlyForBlockThatAllAccept(t *testing.T
 		if isMarginal {
 			block.Time, expectedDelay = block.Time+int64(f.core.MaxClockSkew*3/4), 660*time.Millisecond
 		}
-		f.sendStatus(&wire.Status{Epoch: f.epoch.Number, DiskLatencyNs: int64(5 * time.Second)}, rotatedMember)
+		status := &wire.Status{Epoch: f.epoch.Number, DiskLatencyNs: int64(5 * time.Second)}
+		if !isMarginal {
+			status.RequestedView = 1
+		}
+		f.sendStatus(status, rotatedMember)
 		f.sendProposal(0, operation.NewBlock(block.BlockHeader, nil))
 		require.InEpsilon(t, expectedDelay, f.measureSuspicionDelay(), 0.1)
 	}
+}
+
+func TestO9DeadlineForVotesCoversTransferWhileNoMemberSuspectsPrimary(t *testing.T) {
+	f := newFixtureWithTip(t)
+	f.sendStatus(&wire.Status{Epoch: f.epoch.Number, DiskLatencyNs: int64(5 * time.Second)}, rotatedMember)
+	f.sendProposal(0, f.buildBlock(f.parent))
+	require.InEpsilon(t, 23*time.Second, f.measureSuspicionDelay(), 0.1)
 }
 
 func TestV4PrimaryWithExpiredBindingIsNotReportedAsCensor(t *testing.T) {

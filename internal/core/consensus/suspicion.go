@@ -69,6 +69,9 @@ func (c *Core) findBottleneck() pacemaker.Bottleneck {
 	switch {
 	case isCommitSlow && c.monitor.marginalSequence <= c.head.Sequence:
 		// Every correct member can fetch the block from this replica and will accept it (O7), or proves an equivocation.
+		if c.CountMembers(func(status *wire.Status) bool { return status.RequestedView > c.voting.view }) == 0 {
+			return pacemaker.BottleneckTransfers
+		}
 		return pacemaker.BottleneckDisks
 	case isCommitSlow || !c.isEpochOpen():
 		return pacemaker.BottleneckQuorum

@@ -8,8 +8,11 @@ import (
 
 // A large message can take longer on a slow link than every timeout that derives from round trips (O9).
 const (
-	// MinTransferRate is the least rate, in bytes per second and connection, at which a transfer suspends a timeout.
+	// MinTransferRate is the least rate of a member's link, in bytes per second, at which a transfer suspends a timeout.
 	MinTransferRate = 128 << 10
+	// linkShareCount is how many transfers may share that rate. A gateway's copy of a request crosses the link beside
+	// the block that a backup fetches for its lack, and a transfer that did not count would cause a further one.
+	linkShareCount = 4
 	// maxTransferGap is how long bytes that arrived faster than that rate cover a pause.
 	maxTransferGap = time.Second
 	// smallMessageBytes take no longer than a round trip.
@@ -37,7 +40,8 @@ func (c *Core) HandleArrivingBytes(member, byteCount int) {
 	c.advancePacemaker()
 	sender, now := &c.peers[member], c.Clock.Now
 	wasIdle := now.Sub(sender.transferEnd) > maxTransferGap
-	sender.transferEnd = now.Add(min(max(0, sender.transferEnd.Sub(now))+computeTransferTime(byteCount), maxTransferGap))
+	coveredTime := max(0, sender.transferEnd.Sub(now)) + computeTransferTime(linkShareCount*byteCount)
+	sender.transferEnd = now.Add(min(coveredTime, maxTransferGap))
 	if transfers := &c.monitor.transfers; member == c.getPrimary() {
 		if transfers.startTime.IsZero() || wasIdle {
 			transfers.startTime = now

@@ -42,6 +42,9 @@ const (
 	// BottleneckDisks also allows for the slowest reported disk. It applies only to votes that the primary
 	// cannot prevent, so a Byzantine member gains nothing by reporting one.
 	BottleneckDisks
+	// BottleneckTransfers also allows for the longest transfer. It replaces BottleneckDisks while no member suspects
+	// the primary, as each correct one does that the primary keeps from voting.
+	BottleneckTransfers
 	// BottleneckSelf stops the clock, because this replica cannot follow.
 	BottleneckSelf
 )
@@ -127,8 +130,12 @@ func (p *Pacemaker) getDeadlineLength(now time.Time, bottleneck Bottleneck) time
 		return max(2*timeout, time.Duration(turnCount)*p.applyBackoff(p.getWorkTimeout(now)))
 	case BottleneckQuorum:
 		return time.Duration(turnCount) * timeout
-	case BottleneckDisks:
-		return max(time.Duration(turnCount)*timeout, min(time.Duration(turnCount)*ComputeTimeout(p.MaxDisk), MaxTimeout))
+	case BottleneckDisks, BottleneckTransfers:
+		maxLength := MaxTimeout
+		if bottleneck == BottleneckTransfers {
+			maxLength += MaxTransferTime
+		}
+		return max(time.Duration(turnCount)*timeout, min(time.Duration(turnCount)*ComputeTimeout(p.MaxDisk), maxLength))
 	default:
 		return timeout
 	}

@@ -1,0 +1,61 @@
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/node"
+)
+
+const sharedLinkValueBytes = 1000 << 10
+
+// putThroughSlowBackup saves a large value that a backup, which the quorum needs, must fetch at bytesPerSecond.
+func putThroughSlowBackup(t *testing.T, bytesPerSecond int, requestDelay time.Duration) (s *Simulation, receivedBytes int) {
+	const slow = 4
+	s = startClusterOnSlowLinks(t, 7, 5, 6)
+	dropMessages(s, func(packet Packet) bool { return packet.From > slow && isMessageKind(packet, "prepare", "commit") })
+	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 1000*bytesPerMegabit, sharedLinkValueBytes
+	s.companies[slow].machine.downlinkBytesPerSecond = bytesPerSecond
+	s.BlockClients(slow)
+	dropMessages(s, func(packet Packet) bool {
+		isDelayed := requestDelay > 0 && isMessageKind(packet, "block_request")
+		if isDelayed {
+			s.scheduleAfter(requestDelay, func() { s.Inject(packet) })
+		}
+		return isDelayed
+	})
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	return s, s.companies[slow].machine.process.receivedBytes
+}
+
+// Beside a gateway's copy and the statuses, the block gets less than MinTransferRate, and takes longer than MaxTimeout.
+func TestO9FetchOnSharedLinkReplacesNoPrimary(t *testing.T) {
+	s, receivedBytes := putThroughSlowBackup(t, 110<<10, 0)
+	require.Zero(t, s.GetStatus(1).View)
+	require.Less(t, receivedBytes, sharedLinkValueBytes*3/2)
+}
+
+// The link's queue delays each response beyond the next request.
+func TestO9LateResponseEndsFurtherFetches(t *testing.T) {
+	s, receivedBytes := putThroughSlowBackup(t, 400<<10, 250*time.Millisecond)
+	require.Zero(t, s.GetStatus(1).View)
+	require.Less(t, receivedBytes, sharedLinkValueBytes*5/2)
+}
+
+// A large message that took long to verify counts as a transfer for up to a second after its arrival.
+func TestO10EarlierTransferDelaysNoFetchOfCompactBlock(t *testing.T) {
+	const skipped = 4
+	options := buildLocalOptions(5, 6)
+	options.MaxClockSkew, options.ValuePaddingBytes = 30*time.Second, 4<<10
+	s := startClusterWithOptions(t, options)
+	dropMessages(s, func(packet Packet) bool { return packet.From > skipped && isMessageKind(packet, "prepare", "commit") })
+	s.BlockClients(skipped)
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(10*time.Second))
+	s.companies[skipped].machine.process.handleEvent(node.BytesArriving{Member: 0, ByteCount: 256 << 10})
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(100*time.Millisecond, func() bool { return write.IsDone }))
+}
