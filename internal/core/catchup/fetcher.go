@@ -81,7 +81,7 @@ func (f *Fetcher) GetConfirmedSequence() uint64 {
 	return f.Core.FindKthHighest(f.getWeakQuorumSize(), 0, (*wire.Status).GetExecutedSequence)
 }
 
-// getWeakQuorumSize returns f+1: any set of that many members has a correct one.
-func (f *Fetcher) getWeakQuorumSize() int { return f.Core.GetMembers().GetFaultCount() + 1 }
+// getWeakQuorumSize returns q-f: any set of that many members has a correct one.
+func (f *Fetcher) getWeakQuorumSize() int { return f.Core.GetMembers().GetConfirmationSize() }
 
 func (f *Fetcher) getPrimary() int { return f.Core.GetEpoch().GetPrimary(f.Core.GetView()) }

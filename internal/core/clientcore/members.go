@@ -66,7 +66,7 @@ func (h *Host) describeUnconfirmedList() string {
 	for member := range h.connected.All() {
 		if stated := h.links[member].conn.statement.Members; stated != nil && stated.Version > h.members.Version {
 			return fmt.Sprintf("%s states member list version %d, but fewer than %d members of the trusted version %d confirm it: obtain a current trust file",
-				h.members.Members[member].Name, stated.Version, h.members.GetFaultCount()+1, h.members.Version)
+				h.members.Members[member].Name, stated.Version, h.members.GetConfirmationSize(), h.members.Version)
 		}
 	}
 	return ""

@@ -155,6 +155,11 @@ func (l *MemberList) GetFaultCount() int { return ComputeFaultCount(len(l.voters
 // GetQuorumSize returns q.
 func (l *MemberList) GetQuorumSize() int { return ComputeQuorumSize(len(l.voters)) }
 
+// GetConfirmationSize returns q-f, the correct members of any quorum, whose direct statements confirm a block, a
+// checkpoint or a later list. That is f+1 among 3f+1 voters. Otherwise it is f+2, which also exceeds the Byzantine
+// members of the next larger f: a party that lags on this list cannot know whether the cluster has grown since.
+func (l *MemberList) GetConfirmationSize() int { return l.GetQuorumSize() - l.GetFaultCount() }
+
 // GetPrimary returns the primary of a view (O1).
 func (l *MemberList) GetPrimary(view uint64) int { return l.voters[view%uint64(len(l.voters))] }
 

@@ -15,7 +15,7 @@ type MemberListStatement struct {
 	NotAfter time.Time
 }
 
-// ChooseMemberList returns the latest successor of known that f+1 voters of known state, or else known
+// ChooseMemberList returns the latest successor of known that q-f voters of known state, or else known
 // itself (R7). statements is indexed by member.
 func ChooseMemberList(known *membership.MemberList, statements []MemberListStatement, now time.Time) *membership.MemberList {
 	chosen := known
@@ -23,13 +23,17 @@ func ChooseMemberList(known *membership.MemberList, statements []MemberListState
 		if candidate.Members == nil || candidate.Members.Version <= chosen.Version || !candidate.Members.Includes(known) {
 			continue
 		}
+		// One Byzantine member could otherwise select a past list under which fewer of them confirm a forged one.
+		mustBeLatest := candidate.Members.GetConfirmationSize() < known.GetConfirmationSize()
 		statementCount := 0
 		for member, statement := range statements {
-			if known.IsVoter(member) && statement.Members != nil && !now.After(statement.NotAfter) && statement.Members.Includes(candidate.Members) {
+			isValid := known.IsVoter(member) && statement.Members != nil && !now.After(statement.NotAfter)
+			if isValid && statement.Members.Includes(candidate.Members) &&
+				(!mustBeLatest || statement.Members.Version == candidate.Members.Version) {
 				statementCount++
 			}
 		}
-		if statementCount > known.GetFaultCount() {
+		if statementCount >= known.GetConfirmationSize() {
 			chosen = candidate.Members
 		}
 	}

@@ -72,3 +72,25 @@ func TestR7ListNeedsWordOfMoreThanFaultCountVoters(t *testing.T) {
 	require.Equal(t, next.Digest, chooseAt(cluster.Time, last, last, next))
 	require.Equal(t, last.Digest, chooseAt(cluster.Time, next, last, last, last))
 }
+
+func TestR7LiarsOfLargerListSelectNoForgedList(t *testing.T) {
+	cluster := pkitest.NewCluster(pkitest.Options{MemberCount: 7})
+	choose := func(known *membership.MemberList, lists ...*membership.MemberList) wire.Digest {
+		var statements []quorum.MemberListStatement
+		for _, list := range lists {
+			statements = append(statements, quorum.MemberListStatement{Members: list, NotAfter: cluster.Time})
+		}
+		return quorum.ChooseMemberList(known, statements, cluster.Time).Digest
+	}
+	seven := cluster.Genesis.Epoch.MemberList
+	six := removeMember(t, seven, "org7", 1)
+	five, forged := removeMember(t, six, "org6", 2), removeMember(t, six, "org6", 3)
+	require.Equal(t, six.Digest, choose(six, forged, forged))
+	require.Equal(t, five.Digest, choose(six, five, five, five))
+
+	four := removeMember(t, five, "org5", 4)
+	later, err := four.BuildNextList(seven.Members)
+	require.NoError(t, err)
+	require.Equal(t, seven.Digest, choose(seven, four, four, later), "two liars confirm any successor of four voters")
+	require.Equal(t, four.Digest, choose(seven, four, four, four))
+}

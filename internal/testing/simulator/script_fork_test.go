@@ -1,11 +1,13 @@
 package simulator
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -75,4 +77,55 @@ func TestO7MemberThatWasNotAskedIsNotAskedNext(t *testing.T) {
 	waitUntil(t, s, func() bool { return pushCount >= 2 })
 	allowCommits()
 	waitUntil(t, s, func() bool { return write.IsDone })
+}
+
+// canLiarsSelectCheckpoint lets a replica miss the removal and return of members, and learn only of the removals.
+// It returns whether two liars can then make it fetch a checkpoint that no correct member has.
+func canLiarsSelectCheckpoint(t *testing.T, returning ...int) (isRequested bool) {
+	const lagging, forgedSequence = 2, 1 << 20
+	s := startCluster(t, 7, 0, 1)
+	s.Kill(lagging)
+	voters := []int{0, 1, 2, 3, 4, 5, 6}
+	for _, member := range returning {
+		s.RemoveMember(member)
+		voters = voters[:member]
+		waitForVoters(t, s, voters...)
+	}
+	for _, member := range slices.Backward(returning) {
+		s.AddMember(member, -1)
+		voters = append(voters, member)
+		waitForVoters(t, s, voters...)
+	}
+	dropMessages(s, func(packet Packet) bool {
+		isLaterStep := packet.Message.GetNextMemberList().GetBaseVersion() >= uint64(len(returning))
+		return packet.To == lagging && (isLaterStep || isMessageKind(packet, "log_response", "snapshot_response", "commit"))
+	})
+	s.Start(lagging)
+	require.NoError(t, s.RunFor(2*time.Second))
+	members := s.companies[lagging].machine.process.node.GetServingState().Members
+	require.Equal(t, 7-len(returning), members.GetVoterCount())
+	rewriteStatuses(s, []int{0, 1}, func(to int, status *wire.Status) {
+		if to == lagging {
+			status.ExecutedSequence, status.CommittedSequence = forgedSequence, forgedSequence
+			status.LogStartSequence = forgedSequence
+			status.Checkpoints = []*wire.Checkpoint{{Sequence: forgedSequence, StateDigest: make([]byte, len(wire.Digest{}))}}
+		}
+	})
+	observeMessages(s, func(packet Packet) {
+		isRequested = isRequested || packet.Message.GetSnapshotRequest().GetSequence() == forgedSequence
+	})
+	require.NoError(t, s.RunFor(30*time.Second))
+	return isRequested
+}
+
+func TestC2LiarsSelectNoCheckpointUnderSmallerList(t *testing.T) {
+	require.False(t, canLiarsSelectCheckpoint(t, 6))
+	require.False(t, canLiarsSelectCheckpoint(t, 6, 5))
+}
+
+func TestC2LiarsSelectNoCheckpointUnderListOfFour(t *testing.T) {
+	isRequested := canLiarsSelectCheckpoint(t, 6, 5, 4)
+	knownbugtest.ExpectFailure(t, "a forged checkpoint", func(t require.TestingT) {
+		require.False(t, isRequested, "the replica requested a forged checkpoint")
+	})
 }
