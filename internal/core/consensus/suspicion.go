@@ -56,7 +56,8 @@ func (c *Core) advancePacemaker() pacemaker.Ticks {
 		wait.PrimaryDelay = primary.linkDelay
 		// The reported latency includes execution, which need not delay proposals. A forward shows that something does.
 		if wait.HasForward {
-			wait.PrimaryDelay += min(max(0, time.Duration(primary.status.GetDiskLatencyNs())), pacemaker.MaxTimeout)
+			wait.PrimaryDisk = min(max(0, time.Duration(primary.status.GetDiskLatencyNs())), pacemaker.MaxTimeout)
+			wait.PrimaryDelay += wait.PrimaryDisk
 		}
 	}
 	c.pacemaker.Advance(c.Clock.Now, runningTime, wait)

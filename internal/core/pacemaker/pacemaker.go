@@ -59,6 +59,8 @@ type Wait struct {
 	ForwardStart Ticks
 	// PrimaryDelay is what loss, queueing and its disk add to a round trip through the primary, while small requests wait for it.
 	PrimaryDelay time.Duration
+	// PrimaryDisk is the disk latency that the primary reports, while small requests wait for it.
+	PrimaryDisk time.Duration
 	// TransferAllowance is not zero while a large message crosses the link to the primary. It is the time that
 	// the bytes need, for which the clock stops.
 	TransferAllowance time.Duration
@@ -112,6 +114,8 @@ func (p *Pacemaker) Advance(now time.Time, runningTime time.Duration, wait Wait)
 	var lateStep Ticks
 	switch {
 	case convertToTicks(wait.PrimaryDelay, deadlineLength) > lateTicks: // Any forward would be late.
+		lateStep = step
+	case wait.PrimaryDisk > ComputeTimeout(p.Disk): // Load slows the backups' disks too, so it does not explain this.
 		lateStep = step
 	case wait.HasForward:
 		lateStep = min(step, max(0, p.ticks-wait.ForwardStart-lateTicks))

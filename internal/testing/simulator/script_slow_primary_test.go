@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // Under BottleneckLoad the tolerated delay is at least 320 ms, which exceeds a write's deadline across sites.
@@ -17,7 +15,5 @@ func TestSaturatedBackupsReplacePrimaryWithSlowDisk(t *testing.T) {
 	s.options.ValuePaddingBytes, s.options.IsSaturated = 12<<10, true
 	s.SetDiskLatency(0, 100*time.Millisecond)
 	require.Greater(t, slices.Max(writer.measureLatencies(t, 2*time.Second)), maxExecutionLatency)
-	knownbugtest.ExpectFailure(t, `^Should not be zero`, func(t require.TestingT) {
-		require.NotZero(t, s.GetPrimary())
-	})
+	require.NotZero(t, s.GetPrimary())
 }
