@@ -53,3 +53,9 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [1534-events-dropped-by-any-denial](1534-events-dropped-by-any-denial.md) | Any denial of a key's metadata dropped its events |
 | [1481-a-scan-skipped-a-narrowed-grant](1481-a-scan-skipped-a-narrowed-grant.md) | A scan skipped a narrowed grant |
 | [1482-a-feed-misses-a-short-lived-namespace](1482-a-feed-misses-a-short-lived-namespace.md) | A feed misses a short-lived namespace |
+| [1803-deletions-between-two-polls](1803-deletions-between-two-polls.md) | A subscription stayed open after it had missed a namespace |
+| [1804-rotation-time-of-a-copy](1804-rotation-time-of-a-copy.md) | A first grant moved `last_vault_rotation` |
+| [1825-grantee-index](1825-grantee-index.md) | Idle subscriptions scanned every scope (`soak-4`) |
+| [1828-forged-logins-closed-connections](1828-forged-logins-closed-connections.md) | Forged logins could get a valid login's connection closed |
+| [1829-polls-of-several-agents](1829-polls-of-several-agents.md) | Several agents' polls exhausted the request quota |
+| [1830-large-lists](1830-large-lists.md) | Large lists of several workloads exhausted the agent's memory |

@@ -46,3 +46,6 @@ Ordering, view changes, log time and signatures. [The main index](../README.md) 
 | [1301-padded-blocks](1301-padded-blocks.md) | One Byzantine primary halted the cluster with padded blocks (`quorum-3`) |
 | [1370-epoch-record-above-the-clients-limit](1370-epoch-record-above-the-clients-limit.md) | An epoch record above the client's limit |
 | [1442-fetch-restarted-at-a-liar](1442-fetch-restarted-at-a-liar.md) | Each view asked the same liar for a locked block |
+| [1700-copies-on-a-shared-link](1700-copies-on-a-shared-link.md) | One large put deposed a correct primary on a slow link (`design-1`) |
+| [1701-fetch-held-by-a-finished-transfer](1701-fetch-held-by-a-finished-transfer.md) | One identity's flood of writes deposed correct primaries (`listed-5`) |
+| [1703-slow-primary-under-load](1703-slow-primary-under-load.md) | A primary with a slow disk was not replaced under load (row 10) |

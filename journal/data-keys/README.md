@@ -54,3 +54,6 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1478-a-short-timeout-was-reported-as-a-missing-key](1478-a-short-timeout-was-reported-as-a-missing-key.md) | A short timeout was reported as a missing data key |
 | [1479-a-snapshot-sent-one-scope-check-per-key](1479-a-snapshot-sent-one-scope-check-per-key.md) | A snapshot sent one scope check per key |
 | [1480-the-search-for-gaps-timed-out-under-a-low-quota](1480-the-search-for-gaps-timed-out-under-a-low-quota.md) | The search for gaps timed out under a low quota |
+| [1800-a-repair-shared-a-value-that-the-grantee-had-undeleted](1800-a-repair-shared-a-value-that-the-grantee-had-undeleted.md) | A repair shared a value that the grantee had undeleted |
+| [1807-unrecorded-unblocks](1807-unrecorded-unblocks.md) | `access diff` missed interrupted unblocks and grants |
+| [1809-caches-that-identities-share](1809-caches-that-identities-share.md) | The caches that identities share |

@@ -52,3 +52,6 @@
 | [1525-volume-size](1525-volume-size.md) | The driver refused a CSI volume just below 4 MiB (`agent-7`) |
 | [1531-late-expiry](1531-late-expiry.md) | `sync` and `WatchSecret` kept an expired value behind other expiries (`soak-5`) |
 | [1535-comparison-with-change-log](1535-comparison-with-change-log.md) | Comparing delivery with the change log |
+| [1805-import-after-a-grant-of-v0.4.0](1805-import-after-a-grant-of-v0.4.0.md) | The Vault import skipped each key that a grant of v0.4.0 had copied |
+| [1810-size-of-a-volume](1810-size-of-a-volume.md) | A volume's size took quadratic time |
+| [1826-timers-by-company](1826-timers-by-company.md) | One company's expiries delayed every company's in the change log (`soak-5`) |

@@ -71,3 +71,10 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1578-rebuilding-replica-knows-no-revocation](1578-rebuilding-replica-knows-no-revocation.md) | A rebuilding replica knows no revocation |
 | [1580-rate-limit-preceded-revocations](1580-rate-limit-preceded-revocations.md) | A thief could delay its revocation with a rate limit |
 | [1581-failed-reissue-left-revocations](1581-failed-reissue-left-revocations.md) | A failed reissue left the credentials in service pending |
+| [1775-failed-reissue-was-publishable](1775-failed-reissue-was-publishable.md) | Another operator could publish a failed reissue |
+| [1776-rolled-back-issuer-dated-a-retry-anew](1776-rolled-back-issuer-dated-a-retry-anew.md) | A rolled-back issuer dated a repeated enrollment anew |
+| [1777-exposed-pair-was-forgotten-at-a-restart](1777-exposed-pair-was-forgotten-at-a-restart.md) | A restart forgot that a pair was exposed |
+| [1780-rebuild-accepted-a-later-revoked-ca](1780-rebuild-accepted-a-later-revoked-ca.md) | A rebuild accepted a revoked CA that was later than the one in service |
+| [1781-revocation-paid-for-two-signatures](1781-revocation-paid-for-two-signatures.md) | A revocation paid for two signature checks |
+| [1783-omitted-group-escaped-its-block](1783-omitted-group-escaped-its-block.md) | A group that a login omitted escaped its block |
+| [1785-unmarked-ca-displaced-after-a-restore](1785-unmarked-ca-displaced-after-a-restore.md) | A revoked CA could be displaced after a restore or the switch |

@@ -31,3 +31,6 @@ Epochs, key rotation, suspension and changes of the member list. [The main index
 | [1430-quorum-of-an-earlier-list](1430-quorum-of-an-earlier-list.md) | A removal gave an earlier member list its quorum back |
 | [1431-recovery-from-a-fork](1431-recovery-from-a-fork.md) | A replica on a fork never recovered (`member-3`) |
 | [1432-overdue-removal](1432-overdue-removal.md) | A removal took effect after reads had shown that it had not (`member-2`) |
+| [1702-liars-under-a-smaller-past-list](1702-liars-under-a-smaller-past-list.md) | Two liars sufficed under a past list of six voters (`core3-22`, `core3-23`) |
+| [1779-replaced-root-and-earlier-lists](1779-replaced-root-and-earlier-lists.md) | A new root gave an earlier member list its quorum back |
+| [1782-earlier-lists-in-execution](1782-earlier-lists-in-execution.md) | Which rules for earlier member lists execution can enforce |

@@ -22,3 +22,5 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [1371-upgrade-of-the-released-binary](1371-upgrade-of-the-released-binary.md) | An upgrade of the released binary |
 | [1639-reload-ended-a-server](1639-reload-ended-a-server.md) | A reload ended an issuer without its KMS, and a rotator with a mistyped file name |
 | [1642-issuer-ready-under-a-replaced-root](1642-issuer-ready-under-a-replaced-root.md) | An issuer stayed ready after its company's root was replaced |
+| [1778-reload-ended-a-server](1778-reload-ended-a-server.md) | A reload could end the agent, the rotator or a replica |
+| [1831-silent-connections-failed-probes](1831-silent-connections-failed-probes.md) | Silent connections failed a server's liveness probes |

@@ -32,3 +32,4 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [1596-copies-for-lagging-members](1596-copies-for-lagging-members.md) | A large write was sent again to members that only lagged |
 | [1597-budget-for-repairs](1597-budget-for-repairs.md) | Probes and handshakes kept a fleet overloaded |
 | [1599-floods-of-long-packets](1599-floods-of-long-packets.md) | A gateway did not slow a flood of long packets |
+| [1827-silent-sources](1827-silent-sources.md) | Silent sources held every admission slot, and starved the queue |

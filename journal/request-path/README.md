@@ -52,3 +52,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [1415-expiry-of-sent-writes](1415-expiry-of-sent-writes.md) | A sent write outlasted its two minutes |
 | [1494-definite-errors-after-saved-writes](1494-definite-errors-after-saved-writes.md) | A refused grant had saved a version of every key |
 | [1438-deadline-of-a-fast-clock](1438-deadline-of-a-fast-clock.md) | A write took effect after its two minutes |
+| [1806-no-replica-can-bound-a-fast-clock](1806-no-replica-can-bound-a-fast-clock.md) | Only the host can bound the write of a fast clock (open) |

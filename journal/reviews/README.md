@@ -25,3 +25,4 @@ Reviews of code, tests and docs, and the layout of the tree. [The main index](..
 | [1110-a-manual-by-reader](1110-a-manual-by-reader.md) | Organizing the manual by reader and task |
 | [1140-shared-mechanisms](1140-shared-mechanisms.md) | Mechanisms that were written more than once |
 | [1306-leads-after-the-fixes](1306-leads-after-the-fixes.md) | Model testers' finds and leads beside the fixes of v0.4.0 |
+| [1751-restored-tests](1751-restored-tests.md) | Tests that had been loosened or deleted |

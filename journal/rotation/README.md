@@ -52,3 +52,5 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1632-deleted-record](1632-deleted-record.md) | A deleted record cancelled a revocation or ended the published password |
 | [1633-records-of-v0.4.0](1633-records-of-v0.4.0.md) | A rollback to a record of v0.4.0 cancelled a revocation |
 | [1634-repaired-administrator-stays-failing](1634-repaired-administrator-stays-failing.md) | An administrator stays `failing` after its password works again |
+| [1801-reading-a-deleted-key](1801-reading-a-deleted-key.md) | The rotator exposed a deleted value, or ended its password |
+| [1802-login-tests-of-a-refused-administrator](1802-login-tests-of-a-refused-administrator.md) | A repaired administrator stayed `failing` |

@@ -45,3 +45,6 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1282-pacing-of-short-log-responses](1282-pacing-of-short-log-responses.md) | Pacing of short log responses |
 | [1247-reproductions-before-the-release](1247-reproductions-before-the-release.md) | The testers' reproductions before the release |
 | [1435-receipt-with-an-install-after-a-delete](1435-receipt-with-an-install-after-a-delete.md) | The independent checker rejected a correct receipt |
+| [1750-an-expected-failure-accepted-any-failure](1750-an-expected-failure-accepted-any-failure.md) | An expected failure accepted any failure |
+| [1752-gaps-in-the-simulators-checks](1752-gaps-in-the-simulators-checks.md) | Client errors beside one stepped clock, and reads during a repair |
+| [1753-growth-toward-a-budget-in-the-soak](1753-growth-toward-a-budget-in-the-soak.md) | The soak took growth toward a budget for a leak |
