@@ -12,9 +12,10 @@ import (
 const sharedLinkValueBytes = 1000 << 10
 
 // putThroughSlowBackup saves a large value that a backup, which the quorum needs, must fetch at bytesPerSecond.
-func putThroughSlowBackup(t *testing.T, bytesPerSecond int, requestDelay time.Duration) (s *Simulation, receivedBytes int) {
+// It returns the bytes that this backup has received.
+func putThroughSlowBackup(t *testing.T, bytesPerSecond int, requestDelay time.Duration) (*Simulation, int) {
 	const slow = 4
-	s = startClusterOnSlowLinks(t, 7, 5, 6)
+	s := startClusterOnSlowLinks(t, 7, 5, 6)
 	dropMessages(s, func(packet Packet) bool { return packet.From > slow && isMessageKind(packet, "prepare", "commit") })
 	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 1000*bytesPerMegabit, sharedLinkValueBytes
 	s.companies[slow].machine.downlinkBytesPerSecond = bytesPerSecond
@@ -51,7 +52,9 @@ func TestO10EarlierTransferDelaysNoFetchOfCompactBlock(t *testing.T) {
 	options := buildLocalOptions(5, 6)
 	options.MaxClockSkew, options.ValuePaddingBytes = 30*time.Second, 4<<10
 	s := startClusterWithOptions(t, options)
-	dropMessages(s, func(packet Packet) bool { return packet.From > skipped && isMessageKind(packet, "prepare", "commit") })
+	dropMessages(s, func(packet Packet) bool {
+		return packet.From > skipped && isMessageKind(packet, "prepare", "commit")
+	})
 	s.BlockClients(skipped)
 	requireSavedPut(t, s, 0)
 	require.NoError(t, s.RunFor(10*time.Second))
