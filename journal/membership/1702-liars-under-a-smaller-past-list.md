@@ -7,16 +7,17 @@ Found by a model tester. It was a lead in 1305, and 1431 had fixed it only for f
 **Cause.** A party that lags passes through each past list. On the list of six, f+1 is 2, while the cluster has seven voters and two liars again. One liar can also steer a client to that list.
 The forged list differed only in a removal's sequence number, which no approval covers.
 
-**Fix.** `MemberList.GetConfirmationSize`, which is q-f, replaces f+1 for fetched blocks, snapshots, later lists and unsupported rules. Any quorum has that many correct members.
-It is 3 for five to seven voters and 4 for eight to ten. A client adopts a list with a lower size only if that many state it as their latest.
+**Failed attempt.** I replaced f+1 with q-f everywhere, and argued that any quorum has that many correct members. Three simulator tests refuted it. After a removal from five or eight voters, the removed member stops, and f of the new list may be down.
+A member that missed the removal then finds only f+1 confirmations, and the cluster halts. I first adapted the simulator to seed 12000137, and saw the halt only in `TestViewChangeAfterSignerOfLastCommitIsRemoved`.
 
-**Rejected.** Keeping the highest f since the last list that answered: it needs state that outlasts a restart, and misses a party that saved the list of six while that was current.
-Raising the threshold that ends a hand-over: it protects nothing, and an epoch could then fail to start after a removal.
+**Fix.** The confirmation size is n-q+1, which is what the hand-over of 1305 leaves. That is 3 for six to eight voters, and 4 for nine to eleven. It applies to fetched blocks, snapshots, later lists and unsupported rules.
+A replica keeps the size of its state's list while it passes through smaller ones, up to q-f. A client adopts a list with a lower size only if enough voters state it as their latest.
+
+**Rejected.** Raising the threshold that ends a hand-over: it protects nothing, and an epoch could then fail to start after a removal.
 
 **Tests.** `TestC2LiarsSelectNoCheckpointUnderSmallerList` and `TestR7LiarsOfLargerListSelectNoForgedList`.
 
-**Cost.** With 5, 6, 8 or 9 voters, a party that lags needs one more member.
-I had claimed that no progress is lost, but seed 12000137 failed: a removed replica kept running with such a list, of which only f+1 voters remained when its company returned.
-It now needs the restart with a current trust file that the manual prescribes for every return. The simulator omits that restart where R7 suffices, so its condition is now q-f too.
+**Cost.** With six or nine voters, a party that lags needs one more member. A removed replica that kept running needs the manual's restart at its return in more cases, and the simulator's condition for omitting that restart follows the new size.
 
 **Open.** Seven voters that shrink to four and grow again. A replica on the list of four and two liars are a quorum of it. The replica cannot tell that from a cluster that has stayed at four with one member down, in which it must catch up.
+On the list of five, the same holds for a party that has saved it, and for a gateway, which receives the steps one by one. A size of three there is the failed attempt.

@@ -81,7 +81,7 @@ func (f *Fetcher) GetConfirmedSequence() uint64 {
 	return f.Core.FindKthHighest(f.getWeakQuorumSize(), 0, (*wire.Status).GetExecutedSequence)
 }
 
-// getWeakQuorumSize returns q-f: any set of that many members has a correct one.
-func (f *Fetcher) getWeakQuorumSize() int { return f.Core.GetMembers().GetConfirmationSize() }
+// getWeakQuorumSize is at least f+1: any set of that many members has a correct one.
+func (f *Fetcher) getWeakQuorumSize() int { return f.Core.GetConfirmationSize() }
 
 func (f *Fetcher) getPrimary() int { return f.Core.GetEpoch().GetPrimary(f.Core.GetView()) }

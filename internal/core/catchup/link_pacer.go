@@ -81,7 +81,7 @@ func (f *Fetcher) controlLinkRate() {
 	}
 }
 
-// isLiveTrafficQueueing reports a delay of the statuses of q-f members, or of those that follow the proposals.
+// isLiveTrafficQueueing reports a delay of the statuses of f+1 members, or of those that follow the proposals.
 func (f *Fetcher) isLiveTrafficQueueing() bool {
 	delayedCount := 0
 	for member, status := range f.Core.GetCountedStatuses() {

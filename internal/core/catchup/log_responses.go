@@ -13,7 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-var errUnconfirmed = errors.New("fewer than q-f members state that they executed the certified block")
+var errUnconfirmed = errors.New("fewer than f+1 members state that they executed the certified block")
 
 // fetchedRange is a LogResponse that waits for the blocks before it, and for confirmations.
 type fetchedRange struct {
@@ -116,7 +116,7 @@ func (f *Fetcher) commitRanges() {
 	})
 }
 
-// advanceRange commits a range that continues the head once q-f members confirm it. The certificate alone
+// advanceRange commits a range that continues the head once f+1 members confirm it. The certificate alone
 // could be made of retired keys (K6).
 func (f *Fetcher) advanceRange(fetched *fetchedRange) error {
 	if !f.Core.CanCommit() {

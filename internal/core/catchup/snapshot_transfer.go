@@ -65,7 +65,7 @@ func (t *Transfer) isServedBy(status *wire.Status) bool {
 // GetTransfer returns the snapshot that is being fetched or installed, or nil.
 func (f *Fetcher) GetTransfer() *Transfer { return f.transfer }
 
-// StartTransfer fetches the highest checkpoint that q-f members directly state, unless a transfer is in progress.
+// StartTransfer fetches the highest checkpoint that f+1 members directly state, unless a transfer is in progress.
 // After a failure it tries a lower one, because only Byzantine members may claim to serve the highest.
 func (f *Fetcher) StartTransfer() {
 	if f.transfer == nil {

@@ -86,9 +86,9 @@ func (c *Core) sendFetches() {
 	c.fetches = slices.DeleteFunc(c.fetches, func(entry *fetch) bool {
 		return entry.block.Sequence <= c.head.Sequence || c.blocks.get(entry.block) != nil
 	})
-	// Until q-f members have stated their progress, the log's catch-up may be about to fetch the same blocks (O9).
+	// Until f+1 members have stated their progress, the log's catch-up may be about to fetch the same blocks (O9).
 	if len(c.fetches) == 0 ||
-		c.FindKthHighest(c.members.GetConfirmationSize(), 0, func(*wire.Status) uint64 { return 1 }) == 0 {
+		c.FindKthHighest(c.GetConfirmationSize(), 0, func(*wire.Status) uint64 { return 1 }) == 0 {
 		return
 	}
 	requestCount := 0

@@ -21,10 +21,10 @@ func (c *Core) getChildRules(window []*operation.Block) rules.Revision {
 	return revision
 }
 
-// CheckRulesSupport returns rules.ErrUnsupported once this replica, or q-f members, have executed a switch to rules
+// CheckRulesSupport returns rules.ErrUnsupported once this replica, or f+1 members, have executed a switch to rules
 // that this build lacks (M9). A lagging replica needs their reports, because it cannot decode their log.
 func (c *Core) CheckRulesSupport() error {
 	getRevision := func(status *wire.Status) uint64 { return uint64(status.RulesRevision) }
-	reported := rules.Revision(c.FindKthHighest(c.members.GetConfirmationSize(), 0, getRevision))
+	reported := rules.Revision(c.FindKthHighest(c.GetConfirmationSize(), 0, getRevision))
 	return max(c.minRules, reported).CheckSupport()
 }

@@ -21,10 +21,12 @@ var ErrForked = errors.New("the replica has executed blocks that the current mem
 // neither votes nor answers.
 func (n *Node) hasSupersededList() bool { return n.getEpoch().Version < n.members.Version }
 
-// getContradictionThreshold returns how many members must contradict this replica's log or state. That has a lasting
-// effect, so it takes the larger of the replica's two lists.
+// getContradictionThreshold returns how many members must contradict this replica's log or state. That is f+1 among
+// 3f+1 voters. A lagging replica may know only a smaller list than the cluster's, whose f is lower, so it takes q-f
+// of the larger of its two lists.
 func (n *Node) getContradictionThreshold() int {
-	return max(n.getEpoch().GetConfirmationSize(), n.members.GetConfirmationSize())
+	started := n.getEpoch()
+	return max(started.GetQuorumSize()-started.GetFaultCount(), n.members.GetQuorumSize()-n.members.GetFaultCount())
 }
 
 // queryFork asks for the last block that both this replica and a correct member have executed.
@@ -37,7 +39,7 @@ func (n *Node) queryFork() {
 	}
 }
 
-// checkExecutedAnswer fails once q-f members directly state that they have executed other blocks than this replica.
+// checkExecutedAnswer fails once f+1 members directly state that they have executed other blocks than this replica.
 func (n *Node) checkExecutedAnswer(member int, answer *wire.BlockReference) {
 	digest, isKnown := n.log.FindCommittedDigest(answer.GetSequence())
 	if !n.hasSupersededList() || !isKnown || digest == (wire.Digest{}) || bytes.Equal(digest[:], answer.GetDigest()) {

@@ -92,7 +92,8 @@ func (n *Node) handleListStatement(member int, statement listStatement) {
 			statements[index] = quorum.MemberListStatement{Members: other.listStatement.next, NotAfter: other.binding.NotAfter}
 		}
 	}
-	if chosen := quorum.ChooseMemberList(n.members, statements, n.clock.GetWallTime()); chosen != n.members {
+	chosen := quorum.ChooseMemberListSince(n.getEpoch().MemberList, n.members, statements, n.clock.GetWallTime())
+	if chosen != n.members {
 		n.core.SetTrustedMembers(chosen)
 		n.confirmedListVersion = chosen.Version
 		n.adoptMembers()

@@ -155,10 +155,16 @@ func (l *MemberList) GetFaultCount() int { return ComputeFaultCount(len(l.voters
 // GetQuorumSize returns q.
 func (l *MemberList) GetQuorumSize() int { return ComputeQuorumSize(len(l.voters)) }
 
-// GetConfirmationSize returns q-f, the correct members of any quorum, whose direct statements confirm a block, a
-// checkpoint or a later list. That is f+1 among 3f+1 voters. Otherwise it is f+2, which also exceeds the Byzantine
-// members of the next larger f: a party that lags on this list cannot know whether the cluster has grown since.
-func (l *MemberList) GetConfirmationSize() int { return l.GetQuorumSize() - l.GetFaultCount() }
+// GetConfirmationSize returns n-q+1: the direct statements that confirm a block, a checkpoint or a later list to a
+// party that lags on this list. A hand-over leaves that many correct members (M2). It is f+1, except that it also
+// exceeds the f of a list with one more voter, to which the cluster may have grown since.
+func (l *MemberList) GetConfirmationSize() int { return l.GetVoterCount() - l.GetQuorumSize() + 1 }
+
+// GetConfirmationSizeSince keeps the size of an earlier list that the party has trusted, as far as the correct members
+// of a quorum can meet it.
+func (l *MemberList) GetConfirmationSizeSince(earlier *MemberList) int {
+	return min(max(l.GetConfirmationSize(), earlier.GetConfirmationSize()), l.GetQuorumSize()-l.GetFaultCount())
+}
 
 // GetPrimary returns the primary of a view (O1).
 func (l *MemberList) GetPrimary(view uint64) int { return l.voters[view%uint64(len(l.voters))] }

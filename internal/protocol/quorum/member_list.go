@@ -15,9 +15,16 @@ type MemberListStatement struct {
 	NotAfter time.Time
 }
 
-// ChooseMemberList returns the latest successor of known that q-f voters of known state, or else known
+// ChooseMemberList returns the latest successor of known that its confirmation size of voters state, or else known
 // itself (R7). statements is indexed by member.
 func ChooseMemberList(known *membership.MemberList, statements []MemberListStatement, now time.Time) *membership.MemberList {
+	return ChooseMemberListSince(known, known, statements, now)
+}
+
+// ChooseMemberListSince is ChooseMemberList for a replica whose state has the list started, which may precede known.
+func ChooseMemberListSince(
+	started, known *membership.MemberList, statements []MemberListStatement, now time.Time,
+) *membership.MemberList {
 	chosen := known
 	for _, candidate := range statements {
 		if candidate.Members == nil || candidate.Members.Version <= chosen.Version || !candidate.Members.Includes(known) {
@@ -33,7 +40,7 @@ func ChooseMemberList(known *membership.MemberList, statements []MemberListState
 				statementCount++
 			}
 		}
-		if statementCount >= known.GetConfirmationSize() {
+		if statementCount >= known.GetConfirmationSizeSince(started) {
 			chosen = candidate.Members
 		}
 	}

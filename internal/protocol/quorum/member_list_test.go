@@ -88,9 +88,8 @@ func TestR7LiarsOfLargerListSelectNoForgedList(t *testing.T) {
 	require.Equal(t, six.Digest, choose(six, forged, forged))
 	require.Equal(t, five.Digest, choose(six, five, five, five))
 
-	four := removeMember(t, five, "org5", 4)
-	later, err := four.BuildNextList(seven.Members)
+	later, err := five.BuildNextList(seven.Members)
 	require.NoError(t, err)
-	require.Equal(t, seven.Digest, choose(seven, four, four, later), "two liars confirm any successor of four voters")
-	require.Equal(t, four.Digest, choose(seven, four, four, four))
+	require.Equal(t, seven.Digest, choose(seven, five, five, later), "two liars confirm any successor of five voters")
+	require.Equal(t, five.Digest, choose(seven, five, five, five))
 }

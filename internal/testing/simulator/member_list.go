@@ -160,7 +160,7 @@ func (p *process) followMembers() {
 }
 
 // canAdoptMemberList reports whether R7 leads a running replica to latest: each list from its own
-// onward must have q-f correct voters that are also voters of latest.
+// onward must have its confirmation size of correct voters that are also voters of latest.
 func (s *Simulation) canAdoptMemberList(running *process, latest *membership.MemberList) bool {
 	knownVersion := running.node.GetServingState().Members.Version
 	return !slices.ContainsFunc(s.ledger.epochs, func(epoch *membership.Epoch) bool {
@@ -173,7 +173,7 @@ func (s *Simulation) canAdoptMemberList(running *process, latest *membership.Mem
 				remainingCount++
 			}
 		}
-		return remainingCount < epoch.GetConfirmationSize()
+		return remainingCount < epoch.GetConfirmationSizeSince(running.node.GetServingState().Epoch.MemberList)
 	})
 }
 
