@@ -59,3 +59,5 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [1828-forged-logins-closed-connections](1828-forged-logins-closed-connections.md) | Forged logins could get a valid login's connection closed |
 | [1829-polls-of-several-agents](1829-polls-of-several-agents.md) | Several agents' polls exhausted the request quota |
 | [1830-large-lists](1830-large-lists.md) | Large lists of several workloads exhausted the agent's memory |
+| [1790-token-wrote-after-its-certificates-revocation](1790-token-wrote-after-its-certificates-revocation.md) | A token could write for a second after its certificate's revocation |
+| [1833-event-backlog](1833-event-backlog.md) | One workload's event subscriptions exhausted the agent's memory |

@@ -78,3 +78,6 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1781-revocation-paid-for-two-signatures](1781-revocation-paid-for-two-signatures.md) | A revocation paid for two signature checks |
 | [1783-omitted-group-escaped-its-block](1783-omitted-group-escaped-its-block.md) | A group that a login omitted escaped its block |
 | [1785-unmarked-ca-displaced-after-a-restore](1785-unmarked-ca-displaced-after-a-restore.md) | A revoked CA could be displaced after a restore or the switch |
+| [1787-installation-overtook-a-key-revocation](1787-installation-overtook-a-key-revocation.md) | A waiting installation overtook a key's revocation |
+| [1788-operator-cutoff-was-30-days-off](1788-operator-cutoff-was-30-days-off.md) | A cutoff of operators was 30 days off |
+| [1791-caveats-of-revocation](1791-caveats-of-revocation.md) | Which caveats of secrecy and revocation break the brief |

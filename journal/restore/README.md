@@ -73,3 +73,8 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1556-client-directory-after-two-restores](1556-client-directory-after-two-restores.md) | `--journal` refused a client's directory after two missed restores |
 | [1559-returned-grantee-of-a-removed-owner](1559-returned-grantee-of-a-removed-owner.md) | A returned company regained its grants from a removed owner |
 | [1560-approval-after-a-missed-restore](1560-approval-after-a-missed-restore.md) | A company that had missed a restore could not approve the next |
+| [1850-interim-keys-ignored-a-restore](1850-interim-keys-ignored-a-restore.md) | After a restore, a revoked CA certified interim keys |
+| [1851-revoked-ca-took-a-returning-vote](1851-revoked-ca-took-a-returning-vote.md) | A replica under a revoked CA took the vote of a returning company |
+| [1852-returned-owner-could-not-clear-holds](1852-returned-owner-could-not-clear-holds.md) | A returned owner could not clear its holds |
+| [1853-removed-grants-of-an-archived-disk](1853-removed-grants-of-an-archived-disk.md) | `company enter` lost the removed grants of a disk |
+| [1854-tail-across-a-membership-command](1854-tail-across-a-membership-command.md) | A source's tail could not cross a membership command |

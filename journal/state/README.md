@@ -44,3 +44,4 @@ Execution, quotas, expiry and rules revisions. [The main index](../README.md) li
 | [1557-repeated-restore-reverted-a-reset](1557-repeated-restore-reverted-a-reset.md) | A repeated `kv restore` enabled a setting again |
 | [1558-rollback-lifted-an-expiry-that-passed](1558-rollback-lifted-an-expiry-that-passed.md) | A rollback removed an explicit expiry that passed during it |
 | [1784-write-rate-refused-a-lower-grant](1784-write-rate-refused-a-lower-grant.md) | An exhausted write rate refused to lower a grant |
+| [1808-deletion-after-many-purges](1808-deletion-after-many-purges.md) | Many tombstones blocked a namespace's deletion |

@@ -40,3 +40,4 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [1462-damaged-segment-on-full-disk](1462-damaged-segment-on-full-disk.md) | A damaged segment on a full disk ended every start |
 | [1463-offline-commands-and-bad-sectors](1463-offline-commands-and-bad-sectors.md) | Offline commands stopped at a bad sector that a start repairs |
 | [1464-reserve-for-restart-on-full-disk](1464-reserve-for-restart-on-full-disk.md) | Open: a reserved segment does not make a restart on full disks readable |
+| [1870-key-file-with-another-key](1870-key-file-with-another-key.md) | The scrub overwrote the only intact copy of a key |

@@ -48,3 +48,5 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1750-an-expected-failure-accepted-any-failure](1750-an-expected-failure-accepted-any-failure.md) | An expected failure accepted any failure |
 | [1752-gaps-in-the-simulators-checks](1752-gaps-in-the-simulators-checks.md) | Client errors beside one stepped clock, and reads during a repair |
 | [1753-growth-toward-a-budget-in-the-soak](1753-growth-toward-a-budget-in-the-soak.md) | The soak took growth toward a budget for a leak |
+| [1754-races-fuzzing-and-runbooks-in-ci](1754-races-fuzzing-and-runbooks-in-ci.md) | CI omitted the servers' races, the fuzzers and the random runbooks |
+| [1871-answers-of-v0.4.0](1871-answers-of-v0.4.0.md) | No fixture held v0.4.0's answers to queries |
