@@ -100,13 +100,15 @@ func (s *Session) createMissingNamespaces(ctx context.Context, namespaces []stri
 	if len(namespaces) == 0 {
 		return nil
 	}
-	listContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
-	defer cancel()
+	present, err := s.newGapFinder(batchTimeout).collectPages(ctx, func(ctx context.Context, after string) (Page, error) {
+		query := &wire.NamespaceListQuery{Company: s.company, After: after}
+		return s.readPage(ctx, s.company, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: query}})
+	})
+	if err != nil {
+		return err
+	}
 	isPresent := map[string]bool{}
-	for namespace, err := range s.ListNamespaces(listContext, s.company) {
-		if err != nil {
-			return err
-		}
+	for _, namespace := range present {
 		isPresent[namespace] = true
 	}
 	var operations []*wire.Operation
@@ -115,7 +117,7 @@ func (s *Session) createMissingNamespaces(ctx context.Context, namespaces []stri
 			operations, isPresent[namespace] = append(operations, buildNamespaceCreation(namespace)), true
 		}
 	}
-	_, err := s.writeAccessBatches(ctx, operations, batchTimeout)
+	_, err = s.writeAccessBatches(ctx, operations, batchTimeout)
 	return err
 }
 

@@ -82,11 +82,20 @@ func (f gapFinder) runBatch(ctx context.Context, run func(ctx context.Context) e
 	return runBatchWithinRate(ctx, f.retries, f.batchTimeout, run)
 }
 
-// collectScopes returns all results of ListScopes. Each page is one batch.
-func (f gapFinder) collectScopes(ctx context.Context, scope string) (scopes []string, _ error) {
+// collectScopes returns all results of ListScopes.
+func (f gapFinder) collectScopes(ctx context.Context, scope string) ([]string, error) {
+	return f.collectPages(ctx, func(ctx context.Context, after string) (Page, error) {
+		return f.session.readScopePage(ctx, scope, after)
+	})
+}
+
+// collectPages returns the scopes of all pages. Each page is one batch.
+func (f gapFinder) collectPages(
+	ctx context.Context, readPage func(ctx context.Context, after string) (Page, error),
+) (scopes []string, _ error) {
 	for inner, err := range iteratePages("", func(after string) (page Page, _ error) {
 		err := f.runBatch(ctx, func(ctx context.Context) (err error) {
-			page, err = f.session.readScopePage(ctx, scope, after)
+			page, err = readPage(ctx, after)
 			return err
 		})
 		return page, err

@@ -28,20 +28,29 @@ type accessOpening struct {
 // rejected write shows its wraps to every replica, so none is sent before its grant is saved (S3). prepareOpenings
 // leaves in record the blocks that hold afterwards.
 func (s *Session) writeAccessChange(ctx context.Context, namespace string, batchTimeout time.Duration, operations []*wire.Operation, prepareOpenings func(record *wire.Namespace) []accessOpening) (WriteResult, error) {
-	changeContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
-	defer cancel()
-	record, err := s.readNamespace(changeContext, namespace)
+	finder := s.newGapFinder(batchTimeout) // The copies of a first grant may have exhausted the company's request rate.
+	record, err := finder.readScope(ctx, namespace)
 	if err == nil {
-		err = s.requirePermission(changeContext, namespace, PermissionAdmin, "grant access")
+		err = finder.runBatch(ctx, func(ctx context.Context) error {
+			return s.requirePermission(ctx, namespace, PermissionAdmin, "grant access")
+		})
 	}
 	if err != nil {
-		return WriteResult{}, s.recordDenial(changeContext, err, namespace, operations...)
+		ctx, cancel := applyOptionalTimeout(ctx, batchTimeout)
+		defer cancel()
+		return WriteResult{}, s.recordDenial(ctx, err, namespace, operations...)
 	}
 	openings := prepareOpenings(record)
-	if err := s.checkOpenings(changeContext, namespace, record, openings); err != nil {
+	if err := finder.runBatch(ctx, func(ctx context.Context) error {
+		return s.checkOpenings(ctx, namespace, record, openings)
+	}); err != nil {
 		return WriteResult{}, err
 	}
-	result, err := s.writeOperations(changeContext, namespace, operations...)
+	var result WriteResult
+	err = finder.runBatch(ctx, func(ctx context.Context) (err error) {
+		result, err = s.writeOperations(ctx, namespace, operations...)
+		return err
+	})
 	if err != nil {
 		return result, err
 	}

@@ -59,7 +59,9 @@ type versionWrapper struct {
 // saveWraps stores the wraps of all versions, newest first, with one write for each batch.
 func (w *versionWrapper) saveWraps(ctx context.Context) error {
 	for w.retries = connpool.NewRetryGate(); ; {
-		if err := w.saveBatch(ctx); !errors.Is(err, errStaleDataKey) && (err != nil || w.remainingCount == 0) {
+		// A batch whose timeout has ended during a wait for the request rate is repeated.
+		err := connpool.NewRetryGate().RunRequest(ctx, maxRateWait, ErrRateLimited, func() error { return w.saveBatch(ctx) })
+		if !errors.Is(err, errStaleDataKey) && (err != nil || w.remainingCount == 0) {
 			return cmp.Or(err, w.recipientErr)
 		}
 	}
@@ -67,15 +69,16 @@ func (w *versionWrapper) saveWraps(ctx context.Context) error {
 
 // saveBatch reads the recipients anew, and its write fails with errStaleDataKey if they or their keys have changed since.
 func (w *versionWrapper) saveBatch(ctx context.Context) error {
-	ctx, cancel := applyOptionalTimeout(ctx, w.batchTimeout)
-	defer cancel()
+	// This read waits, outside the batch's timeout, for the request rate that earlier steps have exhausted.
 	var record *wire.Namespace
-	if err := w.retries.RunRequest(ctx, 0, ErrRateLimited, func() (err error) {
+	if err := runBatchWithinRate(ctx, w.retries, w.batchTimeout, func(ctx context.Context) (err error) {
 		record, err = w.session.readNamespace(ctx, w.namespace)
 		return err
 	}); err != nil {
 		return err
 	}
+	ctx, cancel := applyOptionalTimeout(ctx, w.batchTimeout)
+	defer cancel()
 	recipients := w.selectRecipients(record)
 	if isFirstBatch := w.remainingCount == w.versionCount; isFirstBatch && len(recipients) > 0 {
 		if err := w.listVersions(ctx); err != nil {
