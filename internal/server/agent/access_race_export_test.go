@@ -11,13 +11,15 @@ import (
 	"github.com/rivenmoor/heptad/client"
 )
 
-// ScanCompany yields the names of a SCAN of the mount of session's company.
-func ScanCompany(ctx context.Context, session *client.Session, timeout time.Duration) iter.Seq2[string, error] {
+// ScanCompany yields the names of a SCAN of the mount of session's company, or of a LIST unless isRecursive.
+func ScanCompany(
+	ctx context.Context, session *client.Session, timeout time.Duration, isRecursive bool,
+) iter.Seq2[string, error] {
 	scan := &call{
 		agent: &Agent{config: Config{Timeout: timeout}}, session: session, mount: mount{target: session.GetCompany()},
 		ctx: ctx, request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil),
 	}
-	return scan.iterateCompany(client.ListOptions{IsRecursive: true})
+	return scan.iterateCompany(client.ListOptions{IsRecursive: isRecursive})
 }
 
 // PollFeedAfterChange starts a feed, calls change, and returns the result of the feed's first poll as pollErr.

@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,7 +32,7 @@ func TestScanFollowsGrantThatIsNarrowedMeanwhile(t *testing.T) {
 	endtoend.PutValue(t, operator, "org1/web/hidden", nil)
 
 	var names []string
-	for name, err := range agent.ScanCompany(t.Context(), scanner, endtoend.OperationTimeout) {
+	for name, err := range agent.ScanCompany(t.Context(), scanner, endtoend.OperationTimeout, true) {
 		require.NoError(t, err)
 		if names = append(names, name); len(names) == 1 {
 			require.NoError(t, operator.ChangeAccess(endtoend.NewContext(t), client.AccessChange{
@@ -40,6 +42,54 @@ func TestScanFollowsGrantThatIsNarrowedMeanwhile(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"org1/first/app/key", "org1/web/app/key", "org1/workers/app/key"}, names)
+
+	names = nil
+	for name, err := range agent.ScanCompany(t.Context(), scanner, endtoend.OperationTimeout, false) {
+		require.NoError(t, err)
+		if names = append(names, name); len(names) == 1 {
+			replaceGrant(t, operator, grant, "org1/web/app/", "org1/web/app/key")
+		}
+	}
+	require.Equal(t, []string{"org1/first/", "org1/web/", "org1/workers/"}, names)
+
+	// The grant is widened before each read in turn.
+	ctx := &hookContext{Context: t.Context()}
+	for callIndex := 0; callIndex == 0 || ctx.isReached; callIndex++ {
+		ctx = &hookContext{Context: t.Context(), remainingCount: callIndex, hook: func() {
+			replaceGrant(t, operator, grant, "org1/web/app/key", "org1/web")
+		}}
+		names = nil
+		for name, err := range agent.ScanCompany(ctx, scanner, endtoend.OperationTimeout, false) {
+			require.NoError(t, err)
+			names = append(names, name)
+		}
+		require.Equal(t, []string{"org1/first/", "org1/web/", "org1/workers/"}, names, callIndex)
+		replaceGrant(t, operator, grant, "org1/web", "org1/web/app/key")
+	}
+}
+
+func replaceGrant(t *testing.T, operator *client.Session, grant client.Grant, oldScope, newScope string) {
+	require.NoError(t, operator.ChangeAccess(endtoend.NewContext(t), client.AccessChange{
+		SetGrants:    []client.ScopedGrant{{Scope: newScope, Grant: grant}},
+		RemoveGrants: []client.ScopedGrant{{Scope: oldScope, Grant: grant}},
+	}))
+}
+
+// hookContext calls hook in the call of Deadline that follows remainingCount others. Each read begins with one.
+type hookContext struct {
+	context.Context //nolint:containedctx // It is a context.
+
+	remainingCount int
+	hook           func()
+	isReached      bool
+}
+
+func (c *hookContext) Deadline() (time.Time, bool) {
+	if c.remainingCount--; c.remainingCount == -1 {
+		c.hook()
+		c.isReached = true
+	}
+	return c.Context.Deadline()
 }
 
 func TestFeedEndsAfterDeletionOfUnwatchedNamespace(t *testing.T) {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"maps"
@@ -109,7 +110,9 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 			}
 			if !options.IsRecursive {
 				prefix, err := c.findUsableNamespace(target, options.After)
-				if prefix != "" {
+				if errors.Is(err, client.ErrDenied) { // A grant inside it may still allow reads.
+					targets, err = c.addInnerTargets(targets, target)
+				} else if prefix != "" {
 					listedTarget = prefix
 				}
 				if (prefix != "" || err != nil) && (!yield(prefix, err) || err != nil) {
@@ -158,8 +161,8 @@ func (c *call) addInnerTargets(targets []string, deniedTarget string) ([]string,
 	return targets, err
 }
 
-// findUsableNamespace returns the prefix of target's namespace, or "" if that does not follow after, or if target lies
-// inside it and is not readable.
+// findUsableNamespace returns the prefix of target's namespace, or "" if that does not follow after. It returns
+// client.ErrDenied if target lies inside it and is not readable.
 func (c *call) findUsableNamespace(target, after string) (prefix string, err error) {
 	segments := strings.SplitAfterN(target, "/", 3)
 	if prefix = segments[0] + segments[1]; prefix <= after {
@@ -168,7 +171,7 @@ func (c *call) findUsableNamespace(target, after string) (prefix string, err err
 	if prefix != target {
 		c.restartTimeout()
 		if permissions, err := c.session.GetPermissions(c.ctx, target); permissions&client.PermissionRead == 0 {
-			return "", err
+			return "", cmp.Or(err, client.ErrDenied)
 		}
 	}
 	return prefix, nil
