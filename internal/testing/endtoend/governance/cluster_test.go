@@ -130,6 +130,7 @@ func (c *cluster) addNewCompany(flags ...string) int {
 
 func (c *cluster) enterCluster(company *devcluster.Company) {
 	c.t.Helper()
+	c.RequireCommand(0, "member", "list") // It updates the trust file, which the servers may not have done yet.
 	c.RequireCommand(0, "company", "enter", "--dir", company.Directory, "--genesis", c.getPath(0, provisioning.GenesisFile), "--trust", c.Companies[0].TrustPath)
 	c.StartIssuers(company.Index)
 	c.StartReplicas(company.Index)
