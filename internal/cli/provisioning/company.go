@@ -210,6 +210,7 @@ func (b *companyBuilder) createCredentials() (*pki.Authority, error) {
 	return issuer, errors.Join(
 		b.saveAuthority(IssuerAuthorityFile, issuer),
 		config.SaveKeyPair(b.getPath(OperatorFile), operator),
+		config.ReplaceFile(b.getPath(OperatorCertificateFile), pki.EncodeChain(operator.Chain), config.PublicFileMode),
 		config.SaveKeyPair(b.getPath(EnrollmentFile), enrollment),
 		config.ReplaceFile(b.getPath(EnrollmentCertificateFile), pki.EncodeChain(enrollment.Chain), config.PublicFileMode),
 	)

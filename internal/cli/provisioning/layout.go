@@ -29,6 +29,7 @@ const (
 
 	keyDirectory              = "keys"
 	OperatorFile              = keyDirectory + "/operator.pem"
+	OperatorCertificateFile   = keyDirectory + "/operator-certificate.pem"
 	EnrollmentFile            = keyDirectory + "/enrollment.pem"
 	EnrollmentCertificateFile = keyDirectory + "/enrollment-certificate.pem"
 	IssuerAuthorityFile       = keyDirectory + "/issuer-authority.pem"

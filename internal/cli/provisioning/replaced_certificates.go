@@ -60,7 +60,7 @@ func ScheduleRevocations(
 	}
 	for _, name := range reissuedFiles {
 		if chain, err := config.LoadFile(builder.getPath(name), decodeParsableChain); err == nil {
-			addChain(chain)
+			addChain(builder.selectFirstCertificate(chain))
 		} else {
 			unreadablePaths = append(unreadablePaths, builder.getPath(name))
 		}
@@ -73,6 +73,21 @@ func ScheduleRevocations(
 		description.PendingRevocations = chains
 	}
 	return unreadablePaths, config.SaveDescription(descriptionPath, description)
+}
+
+// selectFirstCertificate returns the content of OperatorCertificateFile if chain is its renewal, and otherwise chain.
+// Its revocation covers all renewals, and needs no quota.
+func (b *companyBuilder) selectFirstCertificate(chain *wire.CertificateChain) *wire.CertificateChain {
+	first, err := config.LoadFile(b.getPath(OperatorCertificateFile), decodeParsableChain)
+	if err != nil { // Earlier releases wrote none.
+		return chain
+	}
+	firstLeaf, firstErr := pki.ParseCertificate(first.Certificates[0])
+	leaf, err := pki.ParseCertificate(chain.Certificates[0])
+	if firstErr != nil || err != nil || pki.GetFirstKeyFingerprint(leaf) != pki.ComputeFingerprint(firstLeaf) {
+		return chain
+	}
+	return first
 }
 
 // markReissueComplete lets the pending revocations in directory be published.

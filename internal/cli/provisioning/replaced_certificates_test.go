@@ -1,6 +1,7 @@
 package provisioning
 
 import (
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,4 +88,21 @@ func TestPendingRevocationOfCredentialInServiceIsRefused(t *testing.T) {
 	pendingCount, err := CheckPendingRevocations(directory)
 	require.NoError(t, err)
 	require.Equal(t, 2, pendingCount)
+}
+
+// Only a certificate that the root has signed is exempt from the quota of revocations, which a thief can fill.
+func TestReissueSchedulesRootSignedCertificateOfRenewedOperator(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	operatorPath := filepath.Join(directory, OperatorFile)
+	original, err := config.LoadKeyPair(operatorPath)
+	require.NoError(t, err)
+	issuer, err := GetKeyDecrypter().LoadAuthority(filepath.Join(directory, IssuerAuthorityFile))
+	require.NoError(t, err)
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	renewed, err := issuer.Renew(original.Chain, publicKey, pki.NewValidity(time.Now(), time.Hour, 0))
+	require.NoError(t, err)
+	require.NoError(t, config.SaveKeyPair(operatorPath, pki.KeyPair{PrivateKey: privateKey, Chain: renewed}))
+	replaced, pending := reissueWithPolicy(t, directory, RevokeReplaced)
+	require.Equal(t, []string{replaced[0], string(pki.EncodeChain(original.Chain))}, pending)
 }
