@@ -52,13 +52,14 @@ func (f *Fetcher) IsFetchingLog() bool {
 		slices.ContainsFunc(f.requests.open, func(open *request) bool { return open.lastSequence > head })
 }
 
-// GetLogFetchSequence returns the last block that consensus should leave to the Fetcher, or 0. After a failure
-// both fetch, because Byzantine members may withhold the confirmations that only the Fetcher needs.
+// GetLogFetchSequence returns the last block that consensus should leave to the Fetcher, or 0. After a second failure
+// both fetch, because Byzantine members may withhold the confirmations that only the Fetcher needs. On a slow link,
+// the first request can time out behind resent votes.
 func (f *Fetcher) GetLogFetchSequence() uint64 {
 	if f.Core.CountMembers(func(*wire.Status) bool { return true }) < f.getWeakQuorumSize() {
 		return f.log.lagSequence // The catch-up resumes once enough members are connected.
 	}
-	isLogArriving := (f.log.hasRequested || f.IsFetchingLog()) && f.log.failureCount == 0
+	isLogArriving := (f.log.hasRequested || f.IsFetchingLog()) && f.log.failureCount <= 1
 	isSnapshotArriving := f.transfer != nil && f.transfer.hasManifest && !f.hasTransferStalled
 	if isLogArriving || isSnapshotArriving {
 		return f.GetConfirmedSequence()

@@ -52,9 +52,14 @@ func TestO9CatchUpOnSlowLinkFetchesLittleTwice(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		blockCount int
 		isWiped    bool
-	}{"few blocks": {blockCount: 24}, "many blocks": {blockCount: 200}, "snapshot": {blockCount: 24, isWiped: true}} {
+		seed       uint64
+	}{
+		"few blocks": {blockCount: 24}, "many blocks": {blockCount: 200}, "snapshot": {blockCount: 24, isWiped: true},
+		"first request times out": {blockCount: 24, seed: 2},
+	} {
 		t.Run(name, func(t *testing.T) {
 			options := DefaultOptions(4)
+			options.Seed += testCase.seed
 			options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 25*time.Millisecond, 30*time.Second, missedBytes/testCase.blockCount
 			if !testCase.isWiped {
 				options.Limits, options.CheckpointIntervalBlocks = node.DefaultLimits(), 1<<30
