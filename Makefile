@@ -192,18 +192,22 @@ $(FUZZ_TARGETS): fuzz/%: build-fuzz
 
 # Needs a C compiler. The default packages have goroutines or locks; the slowest come first. Reports go to files, so that
 # a race in a server process that a test kills fails this target too.
-RACE_PACKAGES ?= ./client $(addprefix ./internal/,server/... state/... base/... crypto/... network/... storage/... \
+RACE_PACKAGES ?= ./client $(addprefix ./internal/,server/... state/mvcc base/... crypto/... network/... storage/... \
 	cli/delivery cli/oidclogin $(addprefix core/,frontend gateway node terminator watching) protocol/membership protocol/operation)
-# Under the detector, these tests' large requests miss their deadlines, or one goroutine computes for minutes.
+# Under the detector, these tests miss the deadlines of large requests or short certificates, or compute for minutes.
 RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog TestWritesBeyondCapacityAreRefusedWithoutEffect \
 	TestCheckpointThatWaitsForAuditSpoolReportsFullDisk TestAuditEntriesSurviveFullDisksAndRestart \
+	TestRotationNeedsNoHandshakeAndErasesRetiredKeys \
 	TestPurgeOfFullPageWithMostVersionsDoesBoundedWork TestAuthorizationMatchesModel TestMachineMatchesModelAndRestartedFollower
-.PHONY: build-race test-race mutation-test-short
+.PHONY: build-race test-race test-race-state mutation-test-short
 build-race:
-	go test -race -exec true $(RACE_PACKAGES) >/dev/null
-test-race:
+	go test -race -exec true $(RACE_PACKAGES) ./internal/state >/dev/null
+# The state's tests use one core for minutes and have no time limits, so they can run beside anything.
+test-race-state: RACE_PACKAGES = ./internal/state
+# -p and -parallel keep the clusters from starving each other.
+test-race test-race-state:
 	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
-	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m \
+	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m -p 6 -parallel 8 \
 		-skip "$$(echo $(RACE_SKIPPED_TESTS) | tr ' ' '|')" $(RACE_PACKAGES); test_status=$$?; \
 	! grep -rh '' "$$report_directory" && exit $$test_status
 

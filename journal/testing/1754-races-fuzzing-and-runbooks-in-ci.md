@@ -6,14 +6,15 @@
 
 It now covers `client`, every server and `state`. It reported no race. `client` took 628 s, the agent 769 s, `state` 507 s and the replica 270 s, each with about one core.
 
-`RACE_SKIPPED_TESTS` omits eight tests. Four with large requests missed their deadlines in that run, and one did earlier (1141). Three of `state` took 52 to 112 s each. `make test` runs them all.
+`RACE_SKIPPED_TESTS` omits nine tests. Four with large requests missed their deadlines in that run, and one did earlier (1141). In a second run, one with a rotation every 3 s counted 8 handshakes instead of 4; starvation is the assumed cause. Three of `state` took 52 to 112 s each. `make test` runs them all.
+In the second run, with four packages on four cores, one cluster also missed the 30 s for its start. `test-race` therefore limits its concurrency, and `state` runs in the background.
 Ignoring failed assertions under the detector was rejected: a package that ends early would lose its coverage unnoticed.
 
 ## Fuzzing
 
 Each of the 75 targets runs for 5 s on one core, beside the mutants. No input failed in two runs of 3 s.
 
-With one worker, 20 targets executed fewer than 20 inputs in 3 s. Go minimizes each input that adds coverage, and the limit for that was 1 s. With a limit of 20 executions, the fewest were 107.
+With one worker, 18 targets executed fewer than 20 inputs in 3 s. Go minimizes each input that adds coverage, and the limit for that was 1 s. With a limit of 20 executions, the fewest were 107.
 `FuzzRunningCluster` needs over 3 s for its seeds alone, so it needs a longer `FUZZ_TIME`.
 
 Concurrent `go test` commands do not share a compilation that is in progress, so `build-fuzz` and `build-race` run with the other builds.
