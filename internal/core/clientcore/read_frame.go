@@ -32,6 +32,8 @@ type readFrame struct {
 	reads    []*Read
 	message  wire.ReadFrame
 	round    quorum.ReadRound
+	// secondNumber is zero until a request is renewed.
+	secondNumber uint64
 	// firstSource is the member that the frame first asks for the results.
 	firstSource int
 	// probe is set for a frame that holds nothing else, and is outside its lane's window.
@@ -65,18 +67,34 @@ func (h *Host) newReadFrame(source *lane) *readFrame {
 	}
 	sizeClass := source.kind.getSizeClass()
 	timeout := h.selectors[sizeClass].GetTimeout()
-	state.lastNumbers[sizeClass]++
 	reads := frame.message.Reads[:0]
 	*frame = readFrame{
 		lane: source, selector: &h.selectors[sizeClass], reads: frame.reads[:0], round: frame.round, requests: frame.requests[:0], epochs: frame.epochs[:0],
 		credentialVersion: h.credentialVersion, sendTime: h.now, timeout: timeout, deadline: h.now.Add(timeout),
 		expiryTime: h.now.Add(minFrameLifetime + lifetimeTimeoutFactor*timeout + min(2*source.frameDuration, maxExtraLifetime)), isInWindow: true,
 	}
-	frame.message.Number, frame.message.Reads = 2*state.lastNumbers[sizeClass]+uint64(sizeClass), reads
+	frame.message.Number, frame.message.Reads = state.takeFrameNumber(sizeClass), reads
 	frame.message.IsKeyCheck = source.kind == keyChecks
 	frame.message.AcceptsUpdates = source.kind == smallReads && h.roundTrip > minUpdateRoundTrip
 	state.frames = append(state.frames, frame)
 	return frame
+}
+
+func (s *readState) takeFrameNumber(sizeClass laneKind) uint64 {
+	s.lastNumbers[sizeClass]++
+	return 2*s.lastNumbers[sizeClass] + uint64(sizeClass)
+}
+
+// renewFrame returns the frame's second number. The first call leaves the slowest member time to answer again.
+func (h *Host) renewFrame(frame *readFrame) uint64 {
+	if frame.secondNumber == 0 {
+		frame.secondNumber = h.reads.takeFrameNumber(frame.lane.kind.getSizeClass())
+		expiryTime := h.now.Add(minFrameLifetime + min(h.now.Sub(frame.sendTime), maxExtraLifetime))
+		if expiryTime.After(frame.expiryTime) {
+			frame.expiryTime = expiryTime
+		}
+	}
+	return frame.secondNumber
 }
 
 func (h *Host) newFrameRequestID(frame *readFrame, recipientCount int) uint64 {
@@ -90,7 +108,7 @@ func (h *Host) sendFrameRequest(frame *readFrame, l *link, id uint64) {
 // sendRoundRequests returns false if a member was not connected, so the round must advance again.
 func (h *Host) sendRoundRequests(frame *readFrame) (hasSentAll bool) {
 	var unreachable quorum.MemberSet
-	minSequence := frame.message.MinSequence
+	number, minSequence := frame.message.Number, frame.message.MinSequence
 	requests, id := frame.round.TakeRequests(), uint64(0)
 	isRepeated := func(request quorum.ReadRequest) bool { return request.IsRepeated }
 	if len(frame.requests) > 0 && !slices.ContainsFunc(requests, isRepeated) {
@@ -103,10 +121,13 @@ func (h *Host) sendRoundRequests(frame *readFrame) (hasSentAll bool) {
 			unreachable.Add(request.Member)
 		} else {
 			frame.message.MinSequence, frame.message.Selection, frame.message.IncludesResults = request.MinSequence, request.Selection, request.IncludesResults
+			if frame.message.Number = number; request.IsRenewed {
+				frame.message.Number = h.renewFrame(frame)
+			}
 			h.sendFrameRequest(frame, l, id)
 		}
 	}
-	frame.message.MinSequence = minSequence
+	frame.message.Number, frame.message.MinSequence = number, minSequence
 	for member := range unreachable.All() {
 		frame.round.HandleFailure(member)
 	}

@@ -17,6 +17,8 @@ type ReadRequest struct {
 	IncludesResults bool
 	// IsRepeated reports that the member was asked before.
 	IsRepeated bool
+	// IsRenewed selects the frame's second number, for which the member has a later floor.
+	IsRenewed bool
 }
 
 type roundMember struct {
@@ -50,6 +52,8 @@ type ReadRound struct {
 	tried  MemberSet
 	// updating have announced a further update. awaited are those whose updates stand in for a request as of target.
 	updating, awaited MemberSet
+	// renewed are asked under the frame's second number.
+	renewed MemberSet
 	// wasLate ends all waiting for updates.
 	wasLate bool
 	// hasSpareSource lets the next alignment ask one further member for results.
@@ -111,6 +115,7 @@ func (r *ReadRound) askMember(member int, sequence uint64, selection []byte) {
 	if state := &r.members[member]; state.requestCount < wire.MaxFrameUseCount {
 		r.requests = append(r.requests, ReadRequest{
 			Member: member, MinSequence: sequence, Selection: selection, IncludesResults: r.withResults.Has(member), IsRepeated: state.requestCount > 0,
+			IsRenewed: r.renewed.Has(member),
 		})
 		state.requestedSequence, state.pendingCount, state.requestCount = sequence, state.pendingCount+1, state.requestCount+1
 		r.pending.Add(member)
@@ -230,6 +235,7 @@ func (r *ReadRound) Advance(isLate bool) (isOver bool) {
 	if r.tried == 0 {
 		r.chooseTarget()
 	}
+	r.renewFloors()
 	if r.alignMembers(); isBlocked() {
 		r.AskMembers(len(r.unasked), r.minSequence)
 	}
@@ -258,6 +264,21 @@ func (r *ReadRound) chooseTarget() (hasMoved bool) {
 		r.target, r.tried = highest, tried
 	}
 	return hasMoved
+}
+
+// renewFloors acts once, when a correct member's history has lost the target. That floor has taken too long to
+// arrive, and so would its member's floor for a new frame. So that member keeps its floor, and the others get later ones.
+func (r *ReadRound) renewFloors() {
+	if r.renewed != 0 || r.discarding.GetCount() <= r.memberList.GetFaultCount() {
+		return
+	}
+	r.renewed = r.discarding
+	r.tried &^= r.renewed
+	for member := range r.renewed.All() {
+		state := &r.members[member]
+		state.floor = state.sequence + 1
+		r.askMember(member, state.floor, r.selectOpenReads())
+	}
 }
 
 // alignMembers asks the members that can answer as of the target again, unless they agree with it already,

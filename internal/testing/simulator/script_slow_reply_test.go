@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func delaySentMessages(s *Simulation, sender *socket, delay time.Duration) {
@@ -40,8 +38,5 @@ func TestChangingKeyIsReadableBesideRepliesSlowerThanHistory(t *testing.T) {
 	delaySentMessages(s, link.peer, 2200*time.Millisecond)
 	s.scheduleEvery(100*time.Millisecond, func() { s.Put(0) })
 	require.NotNil(t, readKey(1).Result)
-	read := readKey(0)
-	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
-		require.NotNil(t, read.Result)
-	})
+	require.NotNil(t, readKey(0).Result)
 }
