@@ -1,10 +1,12 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
 const (
@@ -24,6 +26,10 @@ const (
 	fragmentQueueFactor = 256
 	maxSaturationDelay  = time.Minute
 
+	// The copies of a long message share the host's link equally for sharedUploadDuration, and then go to f+1 members
+	// first. One of those is correct and gets the write ordered, so its deadline need not cover all n copies.
+	sharedUploadDuration = 20 * time.Second
+
 	// The ping timeout of a channel waits for a missing echo for up to maxEchoDelay.
 	maxEchoDelay = 30 * time.Second
 )
@@ -36,23 +42,58 @@ type transferState struct {
 	// extraTransferDelay grows with each failover during one message. If another gateway was as slow, the host's own
 	// link is the likely cause.
 	extraTransferDelay time.Duration
+	// uploadTime, unless it is zero, is when the replica first acknowledged a part of the long message with uploadIndex.
+	uploadTime  time.Time
+	uploadIndex uint64
 }
 
 // sendFragments takes one fragment from each channel in turn, so that no member waits for the others' copies of a long message.
 func (r *Router) sendFragments() {
+	postponed := r.findPostponedUploads()
 	for hasSent := true; hasSent; {
 		hasSent = false
 		for _, c := range r.channels {
-			if c.current != nil && c.sendNextRecord() {
+			windowBytes := c.windowBytes
+			if postponed.Has(c.member) {
+				windowBytes = 0
+			}
+			if c.current != nil && c.sendNextRecord(windowBytes) {
 				hasSent = true
 			}
 		}
 	}
 }
 
-func (c *memberChannel) sendNextRecord() (hasSentFragment bool) {
+// findPostponedUploads returns the channels whose long message is beyond sharedUploadDuration, except the f+1 that have
+// the least left to send.
+func (r *Router) findPostponedUploads() (postponed quorum.MemberSet) {
+	var overdue []*memberChannel
+	for _, c := range r.channels {
+		if c.current != nil && c.stream.GetUnsentBytes() > 0 && c.stream.IsPartlyAcknowledged() &&
+			r.now.Sub(c.uploadTime) > sharedUploadDuration {
+			overdue = append(overdue, c)
+		}
+	}
+	slices.SortStableFunc(overdue, func(a, b *memberChannel) int {
+		return cmp.Compare(a.stream.GetUnsentBytes(), b.stream.GetUnsentBytes())
+	})
+	for _, c := range overdue[min(len(overdue), r.host.GetMembers().GetFaultCount()+1):] {
+		postponed.Add(c.member)
+	}
+	return postponed
+}
+
+// updateUploadTime follows each acknowledgement.
+func (c *memberChannel) updateUploadTime() {
+	index := c.stream.GetAcknowledgedMessageCount()
+	if c.stream.IsPartlyAcknowledged() && (c.uploadTime.IsZero() || index != c.uploadIndex) {
+		c.uploadTime, c.uploadIndex = c.router.now, index
+	}
+}
+
+func (c *memberChannel) sendNextRecord(windowBytes int) (hasSentFragment bool) {
 	g := c.current.gateway
-	if c.stream.SendNextFragment(g.sink, c.current.address, c.windowBytes) {
+	if c.stream.SendNextFragment(g.sink, c.current.address, windowBytes) {
 		if g.isUnflushed = true; c.isSendingLongMessage() {
 			g.transferTime = c.router.now
 		}

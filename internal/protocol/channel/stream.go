@@ -47,7 +47,8 @@ type Stream struct {
 	sentCount              int
 	sentBytes, queuedBytes int
 	// isPartlyAcknowledged reports that the last acknowledged fragment did not end its message.
-	isPartlyAcknowledged bool
+	isPartlyAcknowledged     bool
+	acknowledgedMessageCount uint64
 
 	// latest is the received record with the highest number, and complete the latest before which no fragment is missing.
 	latest, complete recordPosition
@@ -121,6 +122,9 @@ func (s *Stream) HasPartialMessage() bool { return s.partBytes > 0 }
 // IsPartlyAcknowledged reports that the other end has consumed a long message in part.
 func (s *Stream) IsPartlyAcknowledged() bool { return s.isPartlyAcknowledged }
 
+// GetAcknowledgedMessageCount returns the number of messages that the other end has consumed whole.
+func (s *Stream) GetAcknowledgedMessageCount() uint64 { return s.acknowledgedMessageCount }
+
 // GetLastSentNumber returns the number of this end's latest record.
 func (s *Stream) GetLastSentNumber() uint64 { return s.lastSentNumber }
 
@@ -143,7 +147,7 @@ func (s *Stream) SendFragments(sink Sink, address uint64) (hasSent bool) {
 }
 
 // SendNextFragment queues one fragment if the window allows it. A fragment that does not end its message also waits
-// while limitBytes are not acknowledged. limitBytes must be at least AcknowledgementBytes.
+// while limitBytes are not acknowledged. limitBytes must be zero or at least AcknowledgementBytes.
 func (s *Stream) SendNextFragment(sink Sink, address uint64, limitBytes int) (hasSent bool) {
 	if s.sentCount == len(s.unacknowledged) {
 		return false
@@ -272,6 +276,9 @@ func (s *Stream) applyAcknowledgement(consumedCount uint64) error {
 	for _, acknowledged := range s.unacknowledged[:count] {
 		if s.queuedBytes -= acknowledged.getCost(); s.sentCount > 0 {
 			s.sentCount, s.sentBytes = s.sentCount-1, s.sentBytes-acknowledged.getCost()
+		}
+		if acknowledged.flags&FlagMore == 0 {
+			s.acknowledgedMessageCount++
 		}
 	}
 	s.isPartlyAcknowledged = s.unacknowledged[count-1].flags&FlagMore != 0

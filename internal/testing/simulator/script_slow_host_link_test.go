@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // runOnVerySlowHostLinks passes a cluster whose key 0 has a value of valueBytes, for several rates of its host's link.
@@ -49,14 +50,31 @@ func TestLargeWriteCrossesVerySlowHostLinkOncePerMember(t *testing.T) {
 	})
 }
 
-// The lifetime is the longest that a host signs.
+// startPutWithClientLifetime signs for 55 s and awaits the receipt for two minutes, as the client library does.
+func startPutWithClientLifetime(s *Simulation, sender *client) *Write {
+	write := s.queueWrite(sender, s.buildTransaction(s.buildPut(0, nil)), nil, longDeadline)
+	write.deadline = s.GetTime().Add(55 * time.Second)
+	s.writesByDeadline[write.deadline.UnixNano()] = write
+	write.core.Deadline, write.core.OutcomeTimeout = write.deadline, 65*time.Second
+	s.flushClient(sender)
+	return write
+}
+
+// v0.4.0 needed 90 KiB/s.
 func TestLargestValueCrossesSlowHostLinkBeforeItsDeadline(t *testing.T) {
-	s := startGatewayCluster(t, buildGatewayOptions())
-	s.options.ValuePaddingBytes = 1000 << 10
-	s.clients[0].uplink.bytesPerSecond = 100 << 10
-	write := s.startWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, 55*time.Second)
-	require.NoError(t, s.RunFor(90*time.Second))
-	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
-		require.NotNil(t, write.recordedResult)
-	})
+	for _, kibibytesPerSecond := range []int{75, 100} {
+		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
+			t.Parallel()
+			const valueBytes = 1000 << 10
+			s := startGatewayCluster(t, buildGatewayOptions())
+			sender := s.clients[0]
+			s.options.ValuePaddingBytes, sender.uplink.bytesPerSecond = valueBytes, kibibytesPerSecond<<10
+			write := startPutWithClientLifetime(s, sender)
+			require.NoError(t, s.RunFor(90*time.Second))
+			require.NotNil(t, write.recordedResult)
+			require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
+			require.Less(t, sender.uplink.sentBytes, 8*valueBytes, "seven copies")
+			require.Empty(t, s.GetNotices(node.NoticeViewEntered))
+		})
+	}
 }
