@@ -64,7 +64,7 @@ type ReadTally struct {
 	answered  MemberSet
 	openCount int
 	updates   []updatedCell
-	// discarding have answered an open read, and then lacked the state as of which they were asked again.
+	// discarding have answered a read without a quorum, and then lacked the state as of which they were asked again.
 	discarding MemberSet
 	// updateCount is how many of answers are updates.
 	updateCount int
@@ -101,7 +101,8 @@ func (t *ReadTally) AddAnswer(answer *wire.FrameAnswer) error {
 		own, isOpen := &t.getCells(index)[member], t.reads[index].state == ReadOpen
 		isDiscarded := answer.GetStatement(position).GetRefusal() == wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE
 		if isDiscarded && own.answerNumber != 0 {
-			if isOpen && t.getStatement(*own).GetRefusal() == 0 {
+			isUnconfirmed := t.findMatchingMembers(index, *own).GetCount() < t.memberList.GetQuorumSize()
+			if isOpen && isUnconfirmed && t.getStatement(*own).GetRefusal() == 0 {
 				t.discarding.Add(member)
 			}
 			continue
