@@ -104,6 +104,8 @@ type writeAttempt struct {
 	// pending and replied have the request. failed refused it for now, and the others for good.
 	pending, replied, failed, unknownSigner, refusing, notAdmitted quorum.MemberSet
 	delays                                                         queueDelays
+	// transitTime is sendTime or, if later, when too many members were last found to be still receiving the attempt.
+	transitTime time.Time
 	// executionDelay, unless it is zero, is the time from sendTime to the replies of more than f members.
 	executionDelay time.Duration
 	// blamed holds the indexes of the writes that refusals have named.
@@ -150,7 +152,8 @@ func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 
 // startAttempt signs the frame's writes. A single one needs no delegation, so its session signs it.
 func (h *Host) startAttempt(frame *writeFrame) {
-	attempt := &writeAttempt{frame: frame, sendTime: h.now, writes: frame.writes, credentials: make([]*credential, len(frame.writes))}
+	attempt := &writeAttempt{frame: frame, sendTime: h.now, transitTime: h.now, writes: frame.writes}
+	attempt.credentials = make([]*credential, len(frame.writes))
 	parts, bodies := make([]wire.RequestBody, len(frame.writes)), make([]*wire.RequestBody, len(frame.writes))
 	for index, write := range frame.writes {
 		current, body := write.session.credential, &parts[index]
@@ -398,30 +401,30 @@ func (h *Host) advanceWriteFrames() {
 	h.writeFrames = slices.DeleteFunc(h.writeFrames, func(frame *writeFrame) bool { return frame.isOver })
 }
 
-// computeQueueTime returns how long an expensive attempt may wait in the members' queues, which a copy would lengthen.
-func (h *Host) computeQueueTime(a *writeAttempt) time.Duration {
-	maxQueueTime := maxAttemptInterval + time.Duration(len(a.request.Encoded))*queueTimePerByte
-	switch {
+// computeQueueEndTime returns until when an expensive attempt may wait in the members' queues, which a copy would lengthen.
+func (h *Host) computeQueueEndTime(a *writeAttempt) time.Time {
+	endTime := a.transitTime.Add(maxAttemptInterval + time.Duration(len(a.request.Encoded))*queueTimePerByte)
+	switch laggingEndTime := a.sendTime.Add(laggingMemberFactor * a.executionDelay); {
 	case a.request.ComputeCost() <= expensiveFrameCost || !h.hasQuorum(a.pending|a.replied):
-		return 0
-	case a.executionDelay == 0:
-		return maxQueueTime
+		return time.Time{}
+	case a.executionDelay != 0 && laggingEndTime.Before(endTime):
+		return laggingEndTime
 	}
-	return min(laggingMemberFactor*a.executionDelay, maxQueueTime)
+	return endTime
 }
 
 // repeatWriteFrame signs a new attempt, because the original signatures may be out of reach (W4).
 func (h *Host) repeatWriteFrame(frame *writeFrame) {
 	last := frame.getLastAttempt()
 	frame.writes = slices.DeleteFunc(slices.Clone(frame.writes), func(write *Write) bool { return write.isDone })
-	queueTime := h.computeQueueTime(last)
+	queueEndTime := h.computeQueueEndTime(last)
 	switch inTransit := h.findMembersInTransit(frame.attempts); {
 	case len(frame.writes) == 0:
 		h.dissolveWriteFrame(frame)
 	case inTransit != 0 && !h.hasQuorum(h.getUsableMembers()&^inTransit): // A copy would only queue behind it.
-		last.sendTime, frame.attemptTime = h.now, h.now.Add(minAttemptInterval)
-	case h.now.Sub(last.sendTime) < queueTime:
-		frame.attemptTime = last.sendTime.Add(queueTime)
+		last.transitTime, frame.attemptTime = h.now, h.now.Add(minAttemptInterval)
+	case h.now.Before(queueEndTime):
+		frame.attemptTime = queueEndTime
 	case !h.IsQuorumConnected() || !h.takeRetry(true):
 		frame.attemptTime = h.now.Add(retryInterval)
 	case len(last.blamed) > 0 || last.hasOldCredentials(): // With their chains, the writes may not fit one frame.

@@ -32,7 +32,9 @@ const (
 // quotas bounds the memory and time of an identity, or of a company's workloads or operators.
 type quotas struct {
 	sessions, pendingBytes, waitingWriteCost, blockedWriteBytes, bufferedBytes, subscriptionBytes Quota
-	workerTime                                                                                    timeBudget
+	// writeExecutionTimeNs is when one of the account's waiting writes last executed.
+	writeExecutionTimeNs atomic.Int64
+	workerTime           timeBudget
 }
 
 // account pays for the connections whose first session has one identity. Hosts are free to create, so

@@ -17,7 +17,10 @@ import (
 )
 
 const (
+	// A write is refused once neither it nor another of its account has executed for writeWaitTimeout. Behind a backlog
+	// that moves, a refusal would only make its host send it again. maxWriteWait covers the lifetime that a host signs.
 	writeWaitTimeout   = 10 * time.Second
+	maxWriteWait       = time.Minute
 	writeSweepInterval = time.Second
 	// maxExemptRevocationBytes fits a few revocations beside the longest chain.
 	maxExemptRevocationBytes = wire.MaxChainLength*wire.MaxCertificateBytes + 2<<10
@@ -29,7 +32,7 @@ type writeWaiter struct {
 	connection   *Connection
 	requestID    uint64
 	queueDelayMs uint32
-	deadline     time.Time
+	startTime    time.Time
 	// heldCost is held in the account's waitingWriteCost. Until that has space, blockedRequest and its cost are set instead.
 	heldCost, blockedCost int
 	blockedRequest        *operation.Request
@@ -78,7 +81,7 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 		c.account.waitingWriteCost.Release(waiter.heldCost)
 		return errLeaving
 	}
-	waiter.deadline = effects.Now.Add(writeWaitTimeout)
+	waiter.startTime = effects.Now
 	admission := s.node.AdmitRequest(encoded, effects.Now)
 	if sender, isChannel := c.sender.(GatewaySender); isChannel {
 		if company, isAttached := sender.GetGatewayCompany(); isAttached {
@@ -180,6 +183,7 @@ func (s *Server) HandleOutcomes(blocks []*node.SignedBlock, refused []*operation
 		s.keyHints.queueHints(block.InstalledKeys, effects)
 		for index, request := range block.Results.Requests {
 			for _, waiter := range t.takeWaiters(request.Digest) {
+				waiter.connection.account.writeExecutionTimeNs.Store(effects.Now.UnixNano())
 				waiter.finish(waiter.queueReply(executedRequest{block: block, index: index}, effects), effects)
 			}
 		}
@@ -219,7 +223,7 @@ func (s *Server) expireWaiters(effects *Effects) {
 	var expired []wire.Digest
 	t.mutex.Lock()
 	for digest, waiters := range t.waiters {
-		if effects.Now.After(waiters[0].deadline) {
+		if waiters[0].hasExpired(effects.Now) {
 			expired = append(expired, digest)
 		}
 	}
@@ -227,13 +231,20 @@ func (s *Server) expireWaiters(effects *Effects) {
 	slices.SortFunc(expired, func(first, second wire.Digest) int { return bytes.Compare(first[:], second[:]) }) // Map order is random.
 	for _, digest := range expired {
 		for _, waiter := range t.takeWaiters(digest) {
-			waiter.finish(fmt.Errorf("%w: the write has not executed within %s", errWaitTimeout, writeWaitTimeout), effects)
+			waitDuration := effects.Now.Sub(waiter.startTime).Truncate(time.Second)
+			waiter.finish(fmt.Errorf("%w: the write has not executed within %s", errWaitTimeout, waitDuration), effects)
 		}
 	}
 }
 
+func (w writeWaiter) hasExpired(now time.Time) bool {
+	waitDuration := now.Sub(w.startTime)
+	idleDuration := now.Sub(time.Unix(0, w.connection.account.writeExecutionTimeNs.Load()))
+	return min(waitDuration, idleDuration.Abs()) > writeWaitTimeout || waitDuration > maxWriteWait
+}
+
 func (w writeWaiter) finish(refusal error, effects *Effects) {
-	w.connection.observeFrame(FinishedFrame{IsWrite: true, Duration: writeWaitTimeout - w.deadline.Sub(effects.Now)}, refusal)
+	w.connection.observeFrame(FinishedFrame{IsWrite: true, Duration: effects.Now.Sub(w.startTime)}, refusal)
 	if refusal != nil {
 		w.connection.QueueRefusal(w.requestID, refusal, effects)
 	}

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // Every replica has each request from a gateway, so the primary needs no body from a backup.
@@ -46,17 +46,21 @@ func TestV5LargeWritesThatSkipThePrimaryCauseNoSuspicion(t *testing.T) {
 
 // One identity's part of a queue holds 16 MiB.
 func TestBacklogBeyondTheQueueIsSentOnce(t *testing.T) {
-	require.Zero(t, countBacklogResends(t, 0))
-	var resendCount uint64
-	for seed := uint64(1); seed < 8 && resendCount == 0; seed++ {
-		resendCount = countBacklogResends(t, seed)
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			require.Zero(t, countBacklogResends(t, seed, 28))
+		})
 	}
-	require.LessOrEqual(t, resendCount, uint64(28), "more than one resend per write")
-	knownbugtest.ExpectFailure(t, `^Should be zero`, func(t require.TestingT) { require.Zero(t, resendCount) })
 }
 
-func countBacklogResends(t *testing.T, seed uint64) uint64 {
-	const writeCount = 28
+// The last of these writes waits for 16 s.
+func TestMovingBacklogOutlastsTheReplicasTimeout(t *testing.T) {
+	t.Parallel()
+	require.Zero(t, countBacklogResends(t, 0, 60))
+}
+
+func countBacklogResends(t *testing.T, seed uint64, writeCount int) uint64 {
 	options := DefaultOptions(4)
 	options.Seed = seed
 	options.LaneLatencies[node.ExecutionLane] = 200 * time.Millisecond
