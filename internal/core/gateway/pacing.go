@@ -81,3 +81,17 @@ func (h *Host) ChargeBatch(batch []channel.Packet, now time.Time) (readDelay tim
 	s.excessPackets.ChargeCost(now, time.Duration(excessCount)*excessPacketInterval)
 	return max(0, s.excessPackets.GetDebt(now)-excessBurstTime)
 }
+
+// IsBacklogged reports that the driver must not read from the host, because links that every quorum needs would soon
+// drop its fragments. Up to f slow members pause no host.
+func (h *Host) IsBacklogged() bool {
+	s, backloggedCount := h.owner, 0
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for member := range h.routed.All() {
+		if channel.IsBacklogged(s.links[member].sink, h.routes[member].linkAddress) {
+			backloggedCount++
+		}
+	}
+	return backloggedCount > s.countSpareLinks()
+}

@@ -125,6 +125,13 @@ func (c *PacketConn) QueuePacket(packet channel.Packet) {
 	}
 }
 
+// IsBacklogged implements channel.BoundedSink.
+func (c *PacketConn) IsBacklogged(address uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.bulk.isBacklogged(address)
+}
+
 // mustTakeTurns reports whether a record belongs in the bulk queue. On a congested connection, all but the shortest do.
 func (c *PacketConn) mustTakeTurns(recordBytes int) bool {
 	return recordBytes > channel.MaxFragmentBytes || recordBytes > maxShortRecordBytes && (c.conn.GetQueuedBytes() > congestedBytes || c.bulk.getRouteCount() > maxUncongestedRouteCount)

@@ -8,6 +8,8 @@ import (
 
 const (
 	maxBulkQueueBytes = 128 << 20
+	// Above backloggedQueueBytes, the routes that hold more than their share wait. The rest holds about 1,200 shares.
+	backloggedQueueBytes = maxBulkQueueBytes / 4
 	// fragmentBufferBytes holds a packet with a full fragment, including its header.
 	fragmentBufferBytes = channel.MaxRoutedBodyBytes + 32
 )
@@ -16,8 +18,9 @@ var fragmentBuffers = sync.Pool{New: func() any { return new([fragmentBufferByte
 
 // routeQueue holds the encoded packets of one address.
 type routeQueue struct {
-	address uint64
-	packets [][]byte
+	address   uint64
+	packets   [][]byte
+	byteCount int
 }
 
 // bulkQueue holds the long records that wait for a connection's bandwidth. The routes take turns, so every channel
@@ -31,6 +34,11 @@ type bulkQueue struct {
 func (q *bulkQueue) isEmpty() bool { return q.byteCount == 0 }
 
 func (q *bulkQueue) getRouteCount() int { return len(q.routes) }
+
+func (q *bulkQueue) isBacklogged(address uint64) bool {
+	route := q.routes[address]
+	return q.byteCount > backloggedQueueBytes && route != nil && route.byteCount > channel.MaxBackloggedRouteBytes
+}
 
 // pushPacket drops the packet if the queue is full.
 func (q *bulkQueue) pushPacket(packet channel.Packet) {
@@ -50,14 +58,12 @@ func (q *bulkQueue) pushPacket(packet channel.Packet) {
 	}
 	encoded = packet.Append(encoded)
 	route.packets, q.byteCount = append(route.packets, encoded), q.byteCount+len(encoded)
+	route.byteCount += len(encoded)
 }
 
 func (q *bulkQueue) dropRoute(address uint64) {
 	if route := q.routes[address]; route != nil {
-		for _, encoded := range route.packets {
-			q.byteCount -= len(encoded)
-		}
-		route.packets = nil
+		q.byteCount, route.packets = q.byteCount-route.byteCount, nil
 		delete(q.routes, address)
 	}
 }
@@ -76,6 +82,7 @@ func (q *bulkQueue) takeBatch(fullBytes int) []byte {
 		}
 		encoded := route.packets[0]
 		batch, q.byteCount, route.packets[0] = append(batch, encoded...), q.byteCount-len(encoded), nil
+		route.byteCount -= len(encoded)
 		if cap(encoded) == fragmentBufferBytes {
 			fragmentBuffers.Put((*[fragmentBufferBytes]byte)(encoded[:fragmentBufferBytes]))
 		}

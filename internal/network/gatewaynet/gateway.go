@@ -99,20 +99,38 @@ func (g *Gateway) ServeHost(conn *transport.Conn, accepted *acceptor.Conn) {
 	host := g.core.AddHost(g.config.WrapSink(packets), accepted.EndAuthentication, effects)
 	host.OnAnswered = accepted.MarkServed
 	effects.Flush()
-	err := packets.ReceiveBatches(func(batch []channel.Packet) (err error) {
-		for index := 0; index < len(batch) && err == nil; index++ {
-			err = host.HandlePacket(batch[index], effects)
-		}
-		effects.Flush()
-		if readDelay := host.ChargeBatch(batch, time.Now()); readDelay > 0 && err == nil {
-			select {
-			case <-time.After(readDelay):
-			case <-g.isStopped:
-			}
-		}
-		return err
-	})
+	err := packets.ReceiveBatches(func(batch []channel.Packet) error { return g.forwardBatch(host, batch, effects) })
 	g.config.Logger.Debug("host is disconnected", "error", err)
 	host.Close(effects)
 	effects.Flush()
+}
+
+// forwardBatch returns once the host's next batch may be read.
+func (g *Gateway) forwardBatch(host *gateway.Host, batch []channel.Packet, effects *gateway.Effects) (err error) {
+	hasLongRecord := false
+	for index := 0; index < len(batch) && err == nil; index++ {
+		hasLongRecord = hasLongRecord || len(batch[index].Body) > maxShortRecordBytes
+		err = host.HandlePacket(batch[index], effects)
+	}
+	if effects.Flush(); err != nil {
+		return err
+	}
+	isRunning := g.sleepFor(host.ChargeBatch(batch, time.Now()))
+	for isRunning && hasLongRecord && host.IsBacklogged() {
+		isRunning = g.sleepFor(gateway.TickInterval)
+	}
+	return nil
+}
+
+// sleepFor returns false if the gateway has stopped meanwhile.
+func (g *Gateway) sleepFor(delay time.Duration) (isRunning bool) {
+	if delay <= 0 {
+		return true
+	}
+	select {
+	case <-time.After(delay):
+		return true
+	case <-g.isStopped:
+		return false
+	}
 }

@@ -52,6 +52,22 @@ type Sink interface {
 	Close()
 }
 
+// BoundedSink is a Sink that drops long records once its queue is full.
+type BoundedSink interface {
+	// IsBacklogged reports that the queue is filling up, and that the route at address holds more than
+	// MaxBackloggedRouteBytes of it. The route's sender must then wait.
+	IsBacklogged(address uint64) bool
+}
+
+// MaxBackloggedRouteBytes exceeds AcknowledgementBytes, so an acknowledgement ends each wait of a route.
+const MaxBackloggedRouteBytes = initialWindowBytes
+
+// IsBacklogged is false unless sink is a BoundedSink.
+func IsBacklogged(sink Sink, address uint64) bool {
+	bounded, isBounded := sink.(BoundedSink)
+	return isBounded && bounded.IsBacklogged(address)
+}
+
 // QueueHandshake queues bytes of the TLS handshake of the route at address.
 func QueueHandshake(sink Sink, address uint64, sent []byte) {
 	for chunk := range slices.Chunk(sent, MaxFragmentBytes) {

@@ -138,9 +138,10 @@ func (s *Stream) OwesEcho() bool { return s.owesEcho }
 // Rewind makes SendFragments repeat all that is not acknowledged, as a new route needs.
 func (s *Stream) Rewind() { s.sentCount, s.sentBytes = 0, 0 }
 
-// SendFragments queues the fragments that the window allows, and reports whether there were any.
+// SendFragments queues the fragments that the window and sink allow, and reports whether there were any.
 func (s *Stream) SendFragments(sink Sink, address uint64) (hasSent bool) {
-	for s.SendNextFragment(sink, address, sessionWindowBytes) {
+	isBlocked := func() bool { return s.sentBytes > MaxBackloggedRouteBytes && IsBacklogged(sink, address) }
+	for !isBlocked() && s.SendNextFragment(sink, address, sessionWindowBytes) {
 		hasSent = true
 	}
 	return hasSent
