@@ -267,7 +267,7 @@ func (r *ReadRound) chooseTarget() (hasMoved bool) {
 }
 
 // renewFloors acts once, when a correct member's history has lost the target. That floor has taken too long to
-// arrive, and so would its member's floor for a new frame. So that member keeps its floor, and the others get later ones.
+// arrive, and so would its member's floor for a new frame. So that member keeps it, and the others get later ones.
 func (r *ReadRound) renewFloors() {
 	if r.renewed != 0 || r.discarding.GetCount() <= r.memberList.GetFaultCount() {
 		return
