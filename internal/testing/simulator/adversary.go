@@ -33,6 +33,7 @@ type Lies struct {
 	VariationProbability float64
 	// ReplayProbability is the chance that an earlier message of any member follows a message.
 	ReplayProbability float64
+	Steering          SteeringLies
 }
 
 func drawLies(r random) Lies {
@@ -63,6 +64,11 @@ type adversary struct {
 	statusLie     func(status *wire.Status)
 	replyStrategy replyStrategy
 	isSilent      bool
+	steeringPlan  steeringPlan
+
+	steeringRandom random
+	// replacedProposal is nil until a padded chain has been sent in its place.
+	replacedProposal *wire.PeerMessage
 
 	// proposalVariation, if not nil, is sent in place of lastProposal.
 	lastProposal      *wire.PeerMessage
@@ -93,6 +99,7 @@ func newAdversary(s *Simulation) *adversary {
 		mutator:        newMutator(s.lieRandom),
 		simulation:     s,
 		lies:           s.options.Lies,
+		steeringRandom: newRandom(s.options.Seed, steeringStream),
 		statuses:       make([]*wire.Status, len(s.companies)),
 		variants:       map[wire.Digest]*operation.Block{},
 		forgedChildren: map[wire.Digest]*operation.Block{},
@@ -102,6 +109,9 @@ func newAdversary(s *Simulation) *adversary {
 	}
 	if len(s.options.Liars) > 0 {
 		a.drawPlan()
+	}
+	if a.lies.Steering.FillsEpoch {
+		s.scheduleAfter(a.steeringRandom.drawDuration(0, s.options.FaultDuration/2), a.fillEpoch)
 	}
 	return a
 }
@@ -115,6 +125,7 @@ func (a *adversary) drawPlan() {
 		[]string{"proposal", "prepare", "commit", "view_change", "new_view", "status", "block_response", "log_response", "executed_answer", "snapshot_response"},
 		func(string) bool { return a.random.drawBool(0.5) })
 	a.statusLie = a.drawStatusLie()
+	a.drawSteeringPlan()
 	a.replyStrategy = replyStrategy(a.random.IntN(int(replyStrategyCount)))
 	if a.replyStrategy == copyLaggingReplica && a.simulation.options.Seed%3 == 2 && a.random.drawBool(0.5) {
 		a.replyStrategy = stateFutureFloors
@@ -149,6 +160,9 @@ func (a *adversary) receiveMessage(liar *process, sender int, message *wire.Peer
 		status.HighestVoteOfReceiver = nil // A forged vote that came back would stop the liar's node (C3).
 	}
 	a.observeMessage(sender, message)
+	if command := message.GetOwnRequest(); command != nil {
+		a.claimCommand(liar, command)
+	}
 	if response := a.serveForgery(message); response != nil && !a.isSilent {
 		a.simulation.statistics.LieCount++
 		a.simulation.sendMessage(liar, sender, response, wire.Encode(response))
@@ -179,7 +193,9 @@ func (a *adversary) sendMessage(sender *process, to int, original *wire.PeerMess
 	s, messages := a.simulation, []*wire.PeerMessage{original}
 	if a.isLiar(sender.member) && !a.isLiar(to) {
 		a.observeMessage(sender.member, original)
-		messages = a.alterMessage(sender.member, to, original)
+		if messages = nil; original != a.replacedProposal {
+			messages = a.steerAndAlterMessage(sender, to, original)
+		}
 		if len(messages) != 1 || messages[0] != original {
 			s.statistics.LieCount++
 		}
@@ -187,6 +203,17 @@ func (a *adversary) sendMessage(sender *process, to int, original *wire.PeerMess
 	for _, message := range messages {
 		s.sendMessage(sender, to, message, wire.Encode(message))
 	}
+}
+
+func (a *adversary) steerAndAlterMessage(liar *process, to int, original *wire.PeerMessage) []*wire.PeerMessage {
+	if proposal := original.GetProposal(); proposal != nil && a.proposePaddedChain(liar, proposal) {
+		a.replacedProposal = original
+		return nil
+	}
+	if steered := a.steerMessage(to, original); steered != nil {
+		return a.alterMessage(liar.member, to, steered)
+	}
+	return nil
 }
 
 func (a *adversary) alterMessage(liar, to int, original *wire.PeerMessage) []*wire.PeerMessage {

@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"testing"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -48,6 +49,16 @@ func TestChecksCanFail(t *testing.T) {
 			result := write.Result.CloneVT()
 			result.Sequence++
 			s.applyToModel(s.GetCommittedBlock(write.Result.Sequence), [][]byte{wire.Encode(result)})
+		}},
+		"forgotten checkpoint": {RuleForgottenStatement, func(s *Simulation, _ *Write) {
+			s.machines[0].disk.statedCheckpoints = []uint64{1}
+			s.checkStatus(s.machines[0].process, &wire.Status{})
+		}},
+		"put after a get beyond its deadline": {RuleLinearizability, func(s *Simulation, write *Write) {
+			read := s.Get(0)
+			read.startTime = write.deadline.Add(time.Minute)
+			s.runUntil(s.now+time.Second, func() bool { return read.Result != nil })
+			s.checkOverdueWrite(write, write.Result)
 		}},
 		"not found after a saved write": {RuleLinearizability, func(s *Simulation, _ *Write) {
 			read := s.Get(0)

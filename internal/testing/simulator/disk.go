@@ -22,6 +22,8 @@ type disk struct {
 	isMisplaced bool
 	// exposedSequence is the highest executed sequence number that a process on this disk has stated.
 	exposedSequence uint64
+	// statedCheckpoints holds the sequence numbers in the latest status of such a process. Copies of the disk share it.
+	statedCheckpoints []uint64
 }
 
 // copySynced returns the disk as a power loss would leave it now.
@@ -37,12 +39,13 @@ func (d *disk) copyWithRecords(recordCount int) *disk {
 		isCorrupt:   d.isCorrupt && recordCount == 0,
 		isMisplaced: d.isMisplaced,
 
-		exposedSequence: d.exposedSequence,
+		exposedSequence:   d.exposedSequence,
+		statedCheckpoints: d.statedCheckpoints,
 	}
 }
 
 // truncateLog deletes the segments whose records are all below index. The last segment stays.
-func (d *disk) truncateLog(index uint64) {
+func (d *disk) truncateLog(index uint64) (deleted []*wire.Record) {
 	deletedCount := 0
 	for position, record := range d.records {
 		if record.Index > index {
@@ -52,8 +55,9 @@ func (d *disk) truncateLog(index uint64) {
 			deletedCount = position
 		}
 	}
-	d.records = d.records[deletedCount:]
+	deleted, d.records = d.records[:deletedCount], d.records[deletedCount:]
 	d.syncedCount = max(0, d.syncedCount-deletedCount)
+	return deleted
 }
 
 func (d *disk) eraseKey(publicKey []byte) {

@@ -255,17 +255,23 @@ func (s *Simulation) checkBlockReference(sender *process, reference *wire.BlockR
 
 func (s *Simulation) checkStatus(sender *process, status *wire.Status) {
 	s.checkExecutionIsDurable(sender, status.ExecutedSequence)
+	s.checkDecisionIsDurable(sender, status.CommittedSequence)
 	for _, checkpoint := range status.Checkpoints {
 		if !s.ledger.hasCheckpoint(checkpoint.Sequence, checkpoint.StateDigest) {
 			s.failf(RuleFork, "%s has state digest %s at checkpoint sequence=%d, which differs from the ledger's", sender.name, formatDigest(checkpoint.StateDigest), checkpoint.Sequence)
 		}
 	}
+	s.checkCheckpointStatements(sender, status)
 }
 
-// checkExecutionIsDurable requires a decision, or a lock at or above it, to be synced before a message
-// exposes it. A lock does not suffice for a barrier (O5).
 func (s *Simulation) checkExecutionIsDurable(sender *process, sequence uint64) {
 	sender.disk.exposedSequence = max(sender.disk.exposedSequence, sequence)
+	s.checkDecisionIsDurable(sender, sequence)
+}
+
+// checkDecisionIsDurable requires a decision, or a lock at or above it, to be synced before a message
+// exposes it. A lock does not suffice for a barrier (O5).
+func (s *Simulation) checkDecisionIsDurable(sender *process, sequence uint64) {
 	entry, lock := s.ledger.findEntry(sequence), sender.durable.lock
 	isLocked := entry != nil && lock.epoch == entry.epoch && lock.sequence >= sequence
 	if next := lock.epoch + 1; next < uint64(len(s.ledger.epochs)) && s.ledger.epochs[next].ParentSequence == sequence {

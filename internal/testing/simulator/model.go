@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -52,6 +53,8 @@ type model struct {
 	forbiddenWrites map[wire.Digest]forbiddenWrite
 	// highestVersions is by key, and includes the history that a restore has lost.
 	highestVersions map[string]uint64
+	// getStartTimes holds the latest start of a completed get of each key.
+	getStartTimes [KeyCount]time.Time
 }
 
 // forbiddenWrite is an authentic write of a Byzantine host, to a key to which it has no access.
@@ -124,6 +127,7 @@ func (s *Simulation) applyToModel(block *operation.Block, encodedResults [][]byt
 				s.failf(RuleExactlyOnce, "%s with deadline=%d first executed at sequence=%d index=%d time=%d with result %v", write.name, write.deadline.UnixNano(), block.Sequence, index, block.Time, result)
 			}
 			s.checkFirstOutcome(&state, write, result)
+			s.checkOverdueWrite(write, result)
 		}
 	}
 	if len(block.Requests) > 0 {
@@ -140,6 +144,23 @@ func (s *Simulation) checkFirstOutcome(state *modelState, write *Write, result *
 	} else if expectedCode := state.applyTransaction(write.transaction); result.Code != expectedCode {
 		s.failf(RuleLinearizability, "%s has code=%s at sequence=%d, expected %s",
 			write.name, result.Code, result.Sequence, expectedCode)
+	}
+}
+
+// checkOverdueWrite requires that no put takes effect after a get of its key that began when it was overdue (W7).
+// That promise needs correct clocks.
+func (s *Simulation) checkOverdueWrite(write *Write, result *wire.Result) {
+	if result.Code != wire.Code_CODE_OK || slices.Contains(s.options.Faults, "clock_skew") ||
+		slices.ContainsFunc(s.companies, func(owner *company) bool { return !owner.lastStepTime.IsZero() }) {
+		return
+	}
+	overdueTime := write.deadline.Add(time.Duration(s.genesis.Message.Parameters.MaxClockSkewNs))
+	for _, step := range write.transaction.GetOperations() {
+		key := slices.Index(keyNames[:], step.GetPut().GetKey())
+		if key >= 0 && s.model.getStartTimes[key].After(overdueTime) {
+			s.failf(RuleLinearizability, "%s took effect at sequence=%d, after a get that began when it was overdue",
+				write.name, result.Sequence)
+		}
 	}
 }
 
@@ -194,6 +215,11 @@ func (s *Simulation) checkRead(read *Read, accepted *membership.Epoch) {
 	}
 	if read.isUnmodeled {
 		return
+	}
+	for _, get := range append(slices.Clip(read.query.GetMultiGet().GetGets()), read.query.GetGet()) {
+		if key := slices.Index(keyNames[:], get.GetKey()); key >= 0 && read.startTime.After(s.model.getStartTimes[key]) {
+			s.model.getStartTimes[key] = read.startTime
+		}
 	}
 	states := s.model.states
 	firstIndex := len(states) - 1

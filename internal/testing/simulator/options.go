@@ -167,6 +167,9 @@ func DrawOptions(seed uint64) Options {
 	if seed >= FirstRestoreSeed && r.drawBool(0.3) {
 		options.enableRestore()
 	}
+	if seed >= FirstSteeringSeed {
+		options.drawSteeringLies()
+	}
 	return options
 }
 

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -177,7 +178,9 @@ func (p *process) flushEffects() {
 		s.recordNotice(p, notice)
 	}
 	s.checkDistrustedKeys(p, &effects)
-	if mustReopen, mustVerifyState := node.MustReopen(effects.Failure); mustReopen {
+	// No log forks within the fault model, so a report of one is a failure.
+	mustReopen, mustVerifyState := node.MustReopen(effects.Failure)
+	if mustReopen && !errors.Is(effects.Failure, node.ErrForked) {
 		s.reopenMachine(p.machine, mustVerifyState)
 		return
 	}
@@ -189,7 +192,9 @@ func (p *process) flushEffects() {
 		return
 	}
 	if effects.TruncateIndex != 0 {
-		p.disk.truncateLog(effects.TruncateIndex)
+		if deleted := p.disk.truncateLog(effects.TruncateIndex); !p.isByzantine {
+			s.checkTruncatedRecords(p, deleted)
+		}
 	}
 	if effects.Position != nil {
 		p.position = *effects.Position
@@ -218,6 +223,8 @@ func (p *process) flushEffects() {
 	if effects.HasReadStateChanged {
 		if !p.isByzantine {
 			s.checkServingState(p)
+		} else if s.adversary.lies.Steering.IgnoresOverdueWrites {
+			p.node.GetServingState().PreparedWrites = nil
 		}
 		p.followMembers()
 		p.frontend.HandleReadStateChange(p.readClock())
@@ -295,9 +302,7 @@ func (p *process) scheduleSync() {
 // isDecisionDurable reports whether a synced commit record or the stored state covers sequence.
 func (p *process) isDecisionDurable(sequence uint64) bool {
 	if sequence > p.durable.committedSequence {
-		if database, err := mvcc.Open(p.disk.store.CloneWithoutDamage()); err == nil {
-			p.durable.committedSequence = max(p.durable.committedSequence, database.GetSequence())
-		}
+		p.durable.committedSequence = max(p.durable.committedSequence, p.getStoredSequence())
 	}
 	return sequence <= p.durable.committedSequence
 }

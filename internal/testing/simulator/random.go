@@ -14,6 +14,8 @@ const (
 	faultStream
 	lieStream
 	workloadStream
+	steeringOptionsStream
+	steeringStream
 )
 
 // randomStreams has one stream per component, so that an added message or sync does not shift the draws of the others.

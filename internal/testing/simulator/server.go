@@ -105,6 +105,9 @@ func (p *process) GetCredentials() *frontend.Credentials { return p.credentials 
 func (p *process) SubmitRequest(event node.RequestReceived) bool {
 	s := p.simulation
 	p.cpuCost += time.Duration(len(event.Request.Writes)) * s.options.CPUCosts.Write
+	if event.Request.IsMembershipCommand() {
+		s.adversary.claimCommand(p, event.Request.Encoded)
+	}
 	if !s.adversary.lies.Censors || !s.adversary.isLiar(p.member) {
 		s.tracef("%s <- request=%s write_count=%d", p.name, formatDigest(event.Request.Digest[:]), len(event.Request.Writes))
 		if probability := s.options.WithholdingProbability; probability > 0 && s.random.drawBool(probability) {

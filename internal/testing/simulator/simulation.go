@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -86,6 +87,8 @@ type Simulation struct {
 	// commitCounts counts the correct members that sent each COMMIT, by encoded ballot.
 	commitCounts      map[string]int
 	committableBallot *wire.Ballot
+	// checkpointStaters holds the correct members that have ever stated each checkpoint, by its sequence number.
+	checkpointStaters map[uint64]quorum.MemberSet
 	enteredViews      map[uint64]bool
 	notices           []Notice
 	failure           *Failure
@@ -125,6 +128,8 @@ func newSimulation(options Options, r randomStreams, cluster *pkitest.Cluster, l
 		commitCounts: map[string]int{},
 		enteredViews: map[uint64]bool{},
 		traceHash:    sha256.New(),
+
+		checkpointStaters: map[uint64]quorum.MemberSet{},
 
 		writesByDeadline: map[int64]*Write{},
 		accessVersion:    1,

@@ -33,6 +33,23 @@ func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithSteeringLies(t *testing.T) {
+	t.Parallel()
+	options := DefaultOptions(7)
+	options.Liars, options.CheckpointIntervalBlocks = []int{0, 3}, 4
+	options.Faults, options.FaultInterval = []FaultKind{"rotation", "crash"}, 400*time.Millisecond
+	options.FaultDuration = 2 * time.Second
+	for seed, lies := range []SteeringLies{
+		{SteersCatchUp: true, WithdrawsCheckpoints: true, IgnoresOverdueWrites: true},
+		{PadsBlocks: true}, {ClaimsCommands: true}, {FillsEpoch: true},
+	} {
+		options.Seed, options.Lies = uint64(seed), Lies{Steering: lies, FallsSilent: true}
+		outcome := RunSeed(options)
+		require.Nil(t, outcome.Failure, "%+v", lies)
+		require.Positive(t, outcome.Statistics.LieCount, "%+v", lies)
+	}
+}
+
 func TestFixedSeedsBeforeSwitchOfRules(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(FirstRestoreSeed); seed < FirstRestoreSeed+16; seed++ {

@@ -27,6 +27,8 @@ type durableState struct {
 	voting, lock      votePosition
 	committedSequence uint64
 	blocks            map[wire.Digest]bool
+	// checkpoints holds the sequence numbers of the latest record's digests.
+	checkpoints []uint64
 }
 
 func (s *Simulation) addDurableRecord(state *durableState, record *wire.Record) {
@@ -37,6 +39,11 @@ func (s *Simulation) addDurableRecord(state *durableState, record *wire.Record) 
 		}
 	case *wire.Record_VotingState:
 		state.voting = votePosition{body.VotingState.Epoch, body.VotingState.View, body.VotingState.HighestSequence}
+	case *wire.Record_ReplicaState:
+		state.checkpoints = nil
+		for _, checkpoint := range body.ReplicaState.Checkpoints {
+			state.checkpoints = append(state.checkpoints, checkpoint.Sequence)
+		}
 	case *wire.Record_Lock:
 		state.lock = getBallotPosition(body.Lock.GetBallot())
 	case *wire.Record_Commit:
@@ -92,6 +99,10 @@ func (s *Simulation) checkSentMessage(sender *process, message *wire.PeerMessage
 	}
 	if answer := message.GetExecutedAnswer(); len(answer.GetDigest()) > 0 {
 		s.checkBlockReference(sender, answer)
+		s.checkExecutionIsDurable(sender, answer.Sequence)
+	}
+	if response := message.GetLogResponse(); response != nil {
+		s.checkDecisionIsDurable(sender, response.Commit.GetBallot().GetSequence())
 	}
 	if newView := message.GetNewView(); newView != nil {
 		s.checkNewView(sender, newView)
