@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -113,9 +114,14 @@ func TestC8WithdrawnCheckpointLeadsToAnEarlierOne(t *testing.T) {
 	}
 }
 
-// Members 0 and 2 state one checkpoint, and members 0 and 1 a later one. With the liars, q members have reached the
-// first, but members 3 and 4 can install neither.
-func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
+// startClusterWithSkippedCheckpoint returns a cluster in which only members 0 to 2 run. Members 0 and 2 state one
+// checkpoint, and members 0 and 1 a later one. With the liars, q members have reached the first, but members 3 and 4,
+// which have missed a rotation and then putCount puts, can install neither. beforeInstallation, if not nil, takes the
+// last checkpoint that member 1 is going to execute.
+func startClusterWithSkippedCheckpoint(
+	t *testing.T, putCount int, beforeInstallation func(s *Simulation, certifiedSequence uint64),
+) *Simulation {
+	t.Helper()
 	const installer = 1
 	options := DefaultOptions(7)
 	options.Liars, options.CheckpointIntervalBlocks = []int{5, 6}, 1
@@ -123,6 +129,9 @@ func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
 	s.Kill(3)
 	s.Kill(4)
 	rotateKeys(t, s, 5)
+	for range putCount {
+		requireSavedPut(t, s, 0)
+	}
 	skippedSequence := s.GetCommittedSequence() + 8
 	lastCommits := map[int]uint64{0: math.MaxUint64, installer: skippedSequence - 1, 2: skippedSequence}
 	dropMessages(s, func(packet Packet) bool {
@@ -135,15 +144,75 @@ func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
 			return entry.Sequence == skippedSequence || (to == 2 && entry.Sequence > skippedSequence)
 		})
 	})
+	if beforeInstallation != nil {
+		beforeInstallation(s, skippedSequence-1)
+	}
 	waitUntil(t, s, func() bool { return hasNotice(s, installer, node.NoticeSnapshotInstalled, "C2") })
 	require.NoError(t, s.RunFor(200*time.Millisecond))
 	require.Equal(t, skippedSequence, s.GetStatus(2).ExecutedSequence)
 	s.Kill(5)
 	s.Kill(6)
+	return s
+}
+
+func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
+	s := startClusterWithSkippedCheckpoint(t, 0, nil)
 	s.Start(3)
 	s.Start(4)
 	write := s.PutFromIdleClient(1)
 	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C2 violated")
+}
+
+// Member 1 saves the checkpoint that q members then state, and installs a later one before its WAL has synced the
+// first one's digest. It then loses power. Without the slow sync, the same steps are the control.
+func TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation(t *testing.T) {
+	putAfterPowerLoss := func(isSyncSlow bool) error {
+		s := startClusterWithSkippedCheckpoint(t, 0, func(s *Simulation, certifiedSequence uint64) {
+			hang := &s.machines[1].diskHang
+			waitUntil(t, s, func() bool { return s.GetStatus(1).CheckpointSequence == certifiedSequence-1 })
+			hang.isLaneHung[node.CheckpointLane] = true
+			waitUntil(t, s, func() bool { return s.GetStatus(1).IsFetchingSnapshot })
+			require.NoError(t, s.RunFor(100*time.Millisecond))
+			*hang = diskHang{isWALHung: isSyncSlow}
+			hang.isLaneHung[node.ExecutionLane] = true // The installation outlasts a status interval.
+			require.NoError(t, s.RunFor(300*time.Millisecond))
+			hang.isLaneHung[node.ExecutionLane] = false
+			s.scheduleAfter(time.Second, func() { *hang = diskHang{} })
+		})
+		s.Crash(1)
+		for member := range 5 {
+			s.Start(member)
+		}
+		write := s.PutFromIdleClient(1)
+		return s.RunUntil(stepTimeout, func() bool { return write.IsDone })
+	}
+	require.NoError(t, putAfterPowerLoss(false))
+	err := putAfterPowerLoss(true)
+	knownbugtest.ExpectFailure(t, `forgotten_statement at .* r1 no longer states checkpoint`, func(t require.TestingT) {
+		require.NoError(t, err)
+	})
+}
+
+// A restart keeps only the latest checkpoint, and the WAL's blocks. One member that keeps running is the control.
+func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
+	putAfterRestarts := func(members ...int) *Write {
+		s := startClusterWithSkippedCheckpoint(t, 20, nil)
+		for _, member := range members {
+			s.Kill(member)
+		}
+		for member := range 5 {
+			s.Start(member)
+		}
+		write := s.PutFromIdleClient(1)
+		s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
+		require.NoError(t, s.GetError())
+		return write
+	}
+	require.True(t, putAfterRestarts(0, 1).IsDone)
+	write := putAfterRestarts(0, 1, 2)
+	knownbugtest.ExpectFailure(t, `five correct members saved no put`, func(t require.TestingT) {
+		require.True(t, write.IsDone, "five correct members saved no put")
+	})
 }
 
 func TestC8SourceThatSendsOtherBytesIsNotAskedAgain(t *testing.T) {
