@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -128,4 +129,29 @@ func TestC2LiarsSelectNoCheckpointUnderListOfFour(t *testing.T) {
 	knownbugtest.ExpectFailure(t, "a forged checkpoint", func(t require.TestingT) {
 		require.False(t, isRequested, "the replica requested a forged checkpoint")
 	})
+}
+
+// Three liars stand in for correct members whose state differs from member 0's.
+func TestC9ContradictedCheckpointIsForkOnlyIfAllWhoContradictItStateLaterList(t *testing.T) {
+	for laterListCount, expected := range []error{
+		node.ErrStateDiverged, node.ErrStateDiverged, node.ErrStateDiverged, node.ErrForked,
+	} {
+		s := startCluster(t, 7, 4, 5, 6)
+		writeUntilCheckpoint(t, s, 0)
+		for index, liar := range s.options.Liars {
+			rewriteStatuses(s, []int{liar}, func(to int, status *wire.Status) {
+				if to != 0 {
+					return
+				}
+				for _, checkpoint := range status.Checkpoints {
+					checkpoint.StateDigest[0] ^= 1
+				}
+				if index < laterListCount {
+					status.MemberListVersion++
+				}
+			})
+		}
+		require.ErrorContains(t, s.RunFor(time.Second), "r0 stopped: "+expected.Error(),
+			"C9 violated: later_list_count=%d", laterListCount)
+	}
 }

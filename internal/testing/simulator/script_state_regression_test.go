@@ -55,9 +55,12 @@ func (s interruptedSnapshot) AppendValue(buffer, key []byte) ([]byte, error) {
 // prepareReplacement returns a cluster whose checkpoint has version 1 of key 1. The caller writes that key again.
 // runDuringReplacement then runs step while members have installed the checkpoint, and have not repeated that write.
 func prepareReplacement(t *testing.T, members ...int) (s *Simulation, runDuringReplacement func(step func())) {
-	options := DefaultOptions(7)
+	return prepareReplacementWithOptions(t, DefaultOptions(7), members...)
+}
+
+func prepareReplacementWithOptions(t *testing.T, options Options, members ...int) (*Simulation, func(step func())) {
 	options.Scrub, options.CheckpointIntervalBlocks = fastScrub, 128
-	s = startClusterWithOptions(t, options)
+	s := startClusterWithOptions(t, options)
 	requireSavedPut(t, s, 1)
 	var runStep func()
 	interruptedCount, isDone := 0, false
@@ -174,4 +177,33 @@ func TestReplacingReplicaAnswersNoReadFromEarlierState(t *testing.T) {
 	runDuringReplacement(func() { require.False(t, hasExpectedAnswer()) })
 	waitUntil(t, s, hasExpectedAnswer)
 	requireRepairWithoutRecovery(t, s)
+}
+
+// The replacing member, a lagging one and the liar are a quorum whose states lack the second put.
+func TestC7HostReadsNoEarlierVersionFromReplacingReplica(t *testing.T) {
+	const replacing, lagging, liar = 1, 2, 3
+	options := DefaultOptions(4)
+	options.Liars = []int{liar}
+	s, runDuringReplacement := prepareReplacementWithOptions(t, options, replacing)
+	requireVersion(t, s, 1, 1)
+	_, reconnect := dropMessages(s, func(packet Packet) bool { return packet.To == lagging })
+	requireSavedPut(t, s, 1)
+	startCopyingLaggingReplica(t, s)
+	s.BlockClients(0)
+	var reads []*Read
+	var isVoting bool
+	runDuringReplacement(func() {
+		isVoting = s.GetStatus(replacing).IsVoting
+		for range options.MemberCount { // Only one member is asked for a frame's results.
+			reads = append(reads, s.Get(1))
+			require.NoError(t, s.RunFor(500*time.Millisecond), "C7 violated: a host read an earlier version")
+		}
+	})
+	require.False(t, isVoting, "C7 violated: the replica reports that it serves")
+	reconnect()
+	s.BlockClients()
+	for _, read := range reads {
+		waitUntil(t, s, func() bool { return read.Result != nil })
+		require.EqualValues(t, 2, read.Result.Value.CurrentVersion)
+	}
 }

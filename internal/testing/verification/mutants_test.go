@@ -16,9 +16,9 @@ import (
 )
 
 // writeOverlay returns a go flag that replaces the mutated files, so that the work tree stays unchanged.
-func writeOverlay(t *testing.T, m mutation) string {
+func writeOverlay(t *testing.T, contents map[string]string) string {
 	replacements := map[string]string{}
-	for path, content := range m.applyEdits(t) {
+	for path, content := range contents {
 		replacements[path] = filepath.Join(t.TempDir(), filepath.Base(path))
 		require.NoError(t, os.WriteFile(replacements[path], []byte(content), 0o600))
 	}
@@ -46,6 +46,10 @@ func (d detector) runTest(t *testing.T, extraFlag string) (string, error) {
 func (d detector) requireKill(t *testing.T, overlayFlag string) {
 	output, _ := d.runTest(t, overlayFlag)
 	require.NotContains(t, output, "[build failed]", "the mutant does not compile")
+	d.requireViolation(t, output)
+}
+
+func (d detector) requireViolation(t *testing.T, output string) {
 	require.Contains(t, output, "--- FAIL: "+d.testName, "the mutant survived")
 	violation := regexp.MustCompile("(?s)" + d.expectedOutput + `[^\n]*`).FindString(output)
 	require.NotEmpty(t, violation, "%s failed for another reason than %q:\n%s", d.testName, d.expectedOutput, output)
@@ -72,7 +76,7 @@ func TestMutantsAreKilled(t *testing.T) {
 			if !slices.ContainsFunc(detectors, startsProcesses) {
 				t.Parallel()
 			}
-			overlayFlag := writeOverlay(t, mutation)
+			overlayFlag := writeOverlay(t, mutation.applyEdits(t))
 			for _, detector := range detectors {
 				if !testing.Short() {
 					output, err := detector.runTest(t, "")
