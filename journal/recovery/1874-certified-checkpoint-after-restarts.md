@@ -6,6 +6,6 @@ Predicted in 1436, and shown in the simulator, but not on real processes. **Open
 
 **Cause.** Each of the two latest checkpoints has two statements. All three state the certified one, but only as released, because a store reopens only its latest checkpoint. Their WALs start after the lagging members' blocks.
 
-**Fix.** None was tried. The store could keep the certified checkpoint across a restart.
+**Fix.** None yet. 1705 has the designs.
 
 **Test.** `TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart`, an expected failure.
