@@ -16,8 +16,14 @@ A correct member that the primary keeps from voting suspects it, so that case ke
 
 **Wrong guess.** I expected two copies. The script's link still carried 3.4 MiB, in 19 s, because the second request leaves before the first response begins.
 
+**The first fix was incomplete,** which a model developer found when its change shifted my tests' schedule. If a PREPARE overtakes the proposal, the backup fetches from that voter, and only the primary's bytes paused its deadlines and were reported to the others.
+Those of any member that it has asked for a block now do (`TestO9FetchFromAnotherBackupReplacesNoPrimary`).
+
 **Tests.** `TestO9FetchOnSharedLinkReplacesNoPrimary` and `TestO9LateResponseEndsFurtherFetches`.
 `TestV4ReportedSlowDiskExtendsDeadlineOnlyForBlockThatAllAccept` keeps its 8 s for a cluster in which a member suspects the primary. Without one, the delay is now 23 s, which a new test states.
 
-**Open.** If a host skips the primary, all six backups send it the body, which needs 24 s on a link of 2 Mbit/s. Asking one backup would let a Byzantine one, with a client's help, depose a primary on fast links too.
+**Open.** Near the minimum rate, two copies need over 10 s, a third is requested, and the transfer outlasts its 20 s. At 110 KiB/s, that still happened in 3 of 15 seeds, and a later one needed over a minute.
+Waiting 20 s before a further request would give each Byzantine source twice as long.
+
+If a host skips the primary, all six backups send it the body, which needs 24 s on a link of 2 Mbit/s. Asking one backup would let a Byzantine one, with a client's help, depose a primary on fast links too.
 Asking f+1 needs the others to pause their deadlines, which those of v0.4.0 do not. I wrote neither.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/pacemaker"
@@ -23,6 +24,8 @@ const (
 type primaryTransfers struct {
 	// The first and the latest bytes of the primary's incomplete proposal arrived at these times, or both are zero.
 	startTime, progressTime time.Time
+	// sender sent the latest of those bytes. It is the primary, or a member that this replica has asked for a block.
+	sender int
 	// forwardEnd is when the requests that this replica has forwarded must have arrived.
 	forwardEnd time.Time
 	// hasForwardedBytes reports that this replica has forwarded a large message, and not only digests.
@@ -38,16 +41,19 @@ func computeTransferTime(byteCount int) time.Duration {
 // HandleArrivingBytes takes byteCount further bytes of a member's incomplete message.
 func (c *Core) HandleArrivingBytes(member, byteCount int) {
 	c.advancePacemaker()
-	sender, now := &c.peers[member], c.Clock.Now
-	wasIdle := now.Sub(sender.transferEnd) > maxTransferGap
+	sender, transfers, now := &c.peers[member], &c.monitor.transfers, c.Clock.Now
+	wasIdle := now.Sub(c.peers[transfers.sender].transferEnd) > maxTransferGap
 	coveredTime := max(0, sender.transferEnd.Sub(now)) + computeTransferTime(linkShareCount*byteCount)
 	sender.transferEnd = now.Add(min(coveredTime, maxTransferGap))
-	if transfers := &c.monitor.transfers; member == c.getPrimary() {
-		if transfers.startTime.IsZero() || wasIdle {
-			transfers.startTime = now
-		}
-		transfers.progressTime, sender.messageTime = now, c.Clock.getRunningTime()
+	if member == c.getPrimary() {
+		sender.messageTime = c.Clock.getRunningTime()
+	} else if !slices.ContainsFunc(c.fetches, func(entry *fetch) bool { return entry.askedSources.Has(member) }) {
+		return
 	}
+	if transfers.startTime.IsZero() || wasIdle {
+		transfers.startTime = now
+	}
+	transfers.progressTime, transfers.sender = now, member
 }
 
 // IsAwaitingResponse reports whether the response to a request of sendTime may still be on its way: timeout has
@@ -59,13 +65,14 @@ func (c *Core) IsAwaitingResponse(source int, sendTime time.Time, timeout time.D
 // IsTransferring reports that a large message of member is arriving.
 func (c *Core) IsTransferring(member int) bool { return !c.Clock.IsDue(c.peers[member].transferEnd) }
 
-// IsReceivingProposal reports that a large message of the primary is arriving, within its allowance.
+// IsReceivingProposal reports that a large message of the primary, or a fetched block, is arriving within
+// its allowance.
 func (c *Core) IsReceivingProposal() bool {
-	return c.isPrimarySending() && c.pacemaker.IsTransferAllowed(c.getTransferAllowance())
+	return c.isBlockArriving() && c.pacemaker.IsTransferAllowed(c.getTransferAllowance())
 }
 
-func (c *Core) isPrimarySending() bool {
-	return !c.monitor.transfers.startTime.IsZero() && c.IsTransferring(c.getPrimary())
+func (c *Core) isBlockArriving() bool {
+	return !c.monitor.transfers.startTime.IsZero() && c.IsTransferring(c.monitor.transfers.sender)
 }
 
 // GetProposalTransferTime returns how long that message has taken so far. A replica states it as it does a slow
@@ -93,7 +100,7 @@ func (c *Core) isForwardInTransit() bool {
 // is none. A Byzantine primary can imitate a slow link, so only the bytes of requests that this replica holds count.
 func (c *Core) getTransferAllowance() time.Duration {
 	switch {
-	case !c.isPrimarySending() && !c.isForwardInTransit():
+	case !c.isBlockArriving() && !c.isForwardInTransit():
 		return 0
 	case len(c.queue.entries) == 0:
 		return pacemaker.MaxTransferTime // No write waits.

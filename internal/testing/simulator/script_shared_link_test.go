@@ -7,13 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 const sharedLinkValueBytes = 1000 << 10
 
 // putThroughSlowBackup saves a large value that a backup, which the quorum needs, must fetch at bytesPerSecond.
 // It returns the bytes that this backup has received.
-func putThroughSlowBackup(t *testing.T, bytesPerSecond int, requestDelay time.Duration) (*Simulation, int) {
+func putThroughSlowBackup(
+	t *testing.T, bytesPerSecond int, requestDelay time.Duration, droppedKinds ...string,
+) (*Simulation, int) {
 	const slow = 4
 	s := startClusterOnSlowLinks(t, 7, 5, 6)
 	dropMessages(s, func(packet Packet) bool { return packet.From > slow && isMessageKind(packet, "prepare", "commit") })
@@ -25,10 +28,10 @@ func putThroughSlowBackup(t *testing.T, bytesPerSecond int, requestDelay time.Du
 		if isDelayed {
 			s.scheduleAfter(requestDelay, func() { s.Inject(packet) })
 		}
-		return isDelayed
+		return isDelayed || packet.To == slow && isMessageKind(packet, droppedKinds...)
 	})
 	write := s.Put(0)
-	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return write.IsDone }))
 	return s, s.companies[slow].machine.process.receivedBytes
 }
 
@@ -44,6 +47,18 @@ func TestO9LateResponseEndsFurtherFetches(t *testing.T) {
 	s, receivedBytes := putThroughSlowBackup(t, 400<<10, 250*time.Millisecond)
 	require.Zero(t, s.GetStatus(1).View)
 	require.Less(t, receivedBytes, sharedLinkValueBytes*5/2)
+}
+
+// Without the proposal, the backup asks the member whose PREPARE names the block.
+func TestO9FetchFromAnotherBackupReplacesNoPrimary(t *testing.T) {
+	s, _ := putThroughSlowBackup(t, 400<<10, 0, "proposal")
+	require.Zero(t, s.GetStatus(1).View)
+}
+
+// Two copies need over 10 s, so the backup asks for a third.
+func TestO9LateResponseAtMinimumRateReplacesNoPrimary(t *testing.T) {
+	s, _ := putThroughSlowBackup(t, 130<<10, 250*time.Millisecond)
+	knownbugtest.ExpectFailure(t, `^Should be zero`, func(t require.TestingT) { require.Zero(t, s.GetStatus(1).View) })
 }
 
 // A large message that took long to verify counts as a transfer for up to a second after its arrival.
