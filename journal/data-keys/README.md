@@ -57,3 +57,4 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1800-a-repair-shared-a-value-that-the-grantee-had-undeleted](1800-a-repair-shared-a-value-that-the-grantee-had-undeleted.md) | A repair shared a value that the grantee had undeleted |
 | [1807-unrecorded-unblocks](1807-unrecorded-unblocks.md) | `access diff` missed interrupted unblocks and grants |
 | [1809-caches-that-identities-share](1809-caches-that-identities-share.md) | The caches that identities share |
+| [1812-access-changes-under-a-low-request-quota](1812-access-changes-under-a-low-request-quota.md) | Access changes failed at every repetition under a low request quota |

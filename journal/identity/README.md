@@ -81,3 +81,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1787-installation-overtook-a-key-revocation](1787-installation-overtook-a-key-revocation.md) | A waiting installation overtook a key's revocation |
 | [1788-operator-cutoff-was-30-days-off](1788-operator-cutoff-was-30-days-off.md) | A cutoff of operators was 30 days off |
 | [1791-caveats-of-revocation](1791-caveats-of-revocation.md) | Which caveats of secrecy and revocation break the brief |
+| [1792-renewed-operator-needed-revocation-quota](1792-renewed-operator-needed-revocation-quota.md) | A reissue could not revoke a renewed operator beyond the quota |

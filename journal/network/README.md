@@ -28,3 +28,4 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1592-gateway-that-imitates-a-saturated-link](1592-gateway-that-imitates-a-saturated-link.md) | A gateway could excuse itself with slow probes |
 | [1593-copies-on-slow-links](1593-copies-on-slow-links.md) | Timeouts of single channels repeated large values on a slow link |
 | [1598-silent-base-connection](1598-silent-base-connection.md) | A striped link closed although its stripes delivered |
+| [1723-full-queue-of-a-link](1723-full-queue-of-a-link.md) | A link dropped the fragments of many large messages |

@@ -33,3 +33,5 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [1597-budget-for-repairs](1597-budget-for-repairs.md) | Probes and handshakes kept a fleet overloaded |
 | [1599-floods-of-long-packets](1599-floods-of-long-packets.md) | A gateway did not slow a flood of long packets |
 | [1827-silent-sources](1827-silent-sources.md) | Silent sources held every admission slot, and starved the queue |
+| [1722-refusals-of-a-moving-backlog](1722-refusals-of-a-moving-backlog.md) | Replicas refused writes whose backlog was moving |
+| [1832-isolation-at-the-limits](1832-isolation-at-the-limits.md) | One tenant at and beyond the limits |

@@ -34,3 +34,5 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [1434-pacer-and-short-ranges](1434-pacer-and-short-ranges.md) | A catch-up over short epochs never ended (seed 2770005136) |
 | [1436-skipped-checkpoint](1436-skipped-checkpoint.md) | A skipped checkpoint counted as stated, and two liars halted the cluster |
 | [1437-source-that-outlasts-its-transfer](1437-source-that-outlasts-its-transfer.md) | One liar stopped a snapshot transfer forever |
+| [1704-one-timeout-fetched-the-log-twice](1704-one-timeout-fetched-the-log-twice.md) | One late response made a catch-up fetch half of the log twice |
+| [1705-designs-for-a-lost-certified-checkpoint](1705-designs-for-a-lost-certified-checkpoint.md) | Designs for a certified checkpoint that restarts lose (open) |

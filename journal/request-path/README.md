@@ -53,3 +53,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [1494-definite-errors-after-saved-writes](1494-definite-errors-after-saved-writes.md) | A refused grant had saved a version of every key |
 | [1438-deadline-of-a-fast-clock](1438-deadline-of-a-fast-clock.md) | A write took effect after its two minutes |
 | [1806-no-replica-can-bound-a-fast-clock](1806-no-replica-can-bound-a-fast-clock.md) | Only the host can bound the write of a fast clock (open) |
+| [1724-renewed-floors](1724-renewed-floors.md) | A changing key was unreadable beside slow replies |
+| [1725-upload-to-few-members-first](1725-upload-to-few-members-first.md) | A put of 1 MiB needed 135 KiB/s |

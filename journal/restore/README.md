@@ -78,3 +78,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1852-returned-owner-could-not-clear-holds](1852-returned-owner-could-not-clear-holds.md) | A returned owner could not clear its holds |
 | [1853-removed-grants-of-an-archived-disk](1853-removed-grants-of-an-archived-disk.md) | `company enter` lost the removed grants of a disk |
 | [1854-tail-across-a-membership-command](1854-tail-across-a-membership-command.md) | A source's tail could not cross a membership command |
+| [1855-withdrawals-that-left-no-trace](1855-withdrawals-that-left-no-trace.md) | Two open issues of a restore have no fix within its promises |
