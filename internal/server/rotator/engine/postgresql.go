@@ -171,14 +171,19 @@ func (f *postgreSQLFence) Close() { f.connection.Release() }
 
 func (e *postgreSQLEngine) CheckLogin(ctx context.Context, request Request) error {
 	settings := &e.pool.Config().ConnConfig.Config
-	// A URL without a password leaves it to the environment.
-	if request.Username == settings.User && cmp.Or(request.Password, settings.Password) == settings.Password {
-		return e.guard.runLogin(ctx, func() error {
+	if request.Username == settings.User { // The engine's password may have ended, so the request's finds the primary.
+		logIn := func() error {
 			if err := selectPrimary(ctx, settings); err != nil {
 				return classifyPostgreSQLError(err)
 			}
 			return logInToPostgreSQL(ctx, settings, request.Rotation.Database)
-		})
+		}
+		// A URL without a password leaves it to the environment.
+		if cmp.Or(request.Password, settings.Password) == settings.Password {
+			return e.guard.runLogin(ctx, logIn)
+		}
+		settings.Password = request.Password
+		return logIn()
 	}
 	if len(splitHosts(settings)) > 1 {
 		err := e.guard.runLogin(ctx, func() error { return classifyPostgreSQLError(selectPrimary(ctx, settings)) })

@@ -12,7 +12,13 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/retry"
 )
 
-const replicaPollInterval = 50 * time.Millisecond
+const (
+	replicaPollInterval = 50 * time.Millisecond
+	// nextHostDelay is how long a host that does not answer delays the connection to the next one.
+	nextHostDelay = 500 * time.Millisecond
+	// refusalTimeout is how long the other hosts may take to accept a password that one host has refused.
+	refusalTimeout = 2 * time.Second
+)
 
 // WaitForReplicas compares each connected standby's position with the primary's at the call. Without
 // pg_read_all_stats the standbys' positions are NULL, so it waits until ctx ends if there is a standby.
@@ -52,21 +58,50 @@ func splitHosts(settings *pgconn.Config) (hosts []*pgconn.Config) {
 }
 
 // selectPrimary restricts settings with several hosts to the one that is no standby. The driver alone would stop at
-// the first host that refuses the password, which a lagging standby does.
+// the first host that refuses the password, which a lagging standby does, or that does not answer.
 func selectPrimary(ctx context.Context, settings *pgconn.Config) error {
 	hosts := splitHosts(settings)
 	if len(hosts) == 1 {
 		return nil
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type probeResult struct {
+		host *pgconn.Config
+		err  error
+	}
+	results, startedCount := make(chan probeResult, len(hosts)), 0
 	var failures []error
-	for _, host := range hosts {
-		host.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-		connection, err := pgconn.ConnectConfig(ctx, host)
-		if err == nil {
-			*settings = *host
-			return connection.Close(ctx)
+	for len(failures) < len(hosts) {
+		var nextHostTimer <-chan time.Time
+		if startedCount < len(hosts) {
+			host := hosts[startedCount]
+			go func() { results <- probeResult{host, probePrimary(ctx, host)} }()
+			startedCount, nextHostTimer = startedCount+1, time.After(nextHostDelay)
 		}
-		failures = append(failures, err)
+		select {
+		case <-nextHostTimer:
+		case result := <-results:
+			if result.err == nil {
+				*settings = *result.host
+				return nil
+			}
+			failures = append(failures, result.err)
+			// The caller needs the refusal before its own deadline, to try another password.
+			if errors.Is(classifyPostgreSQLError(result.err), ErrPasswordRefused) {
+				defer time.AfterFunc(refusalTimeout+time.Duration(len(hosts)-startedCount)*nextHostDelay, cancel).Stop()
+			}
+		}
 	}
 	return fmt.Errorf("find the primary: %w", errors.Join(failures...))
+}
+
+// probePrimary logs in to host, and makes this and later logins with it fail unless it is the primary.
+func probePrimary(ctx context.Context, host *pgconn.Config) error {
+	host.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	connection, err := pgconn.ConnectConfig(ctx, host)
+	if err != nil {
+		return err
+	}
+	return connection.Close(ctx)
 }
