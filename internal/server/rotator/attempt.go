@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
@@ -155,15 +156,33 @@ func (a *Attempt) confirmLock(ctx context.Context) error {
 // a deliberately delayed replica must not prevent rotations. A revocation and an administrator's URL do not wait.
 func (a *Attempt) waitForReplicas(ctx context.Context) {
 	c := a.credential
-	replicated, isReplicated := a.engine.(engine.ReplicatedEngine)
-	if !isReplicated || a.LockedRecord.IsRevoking || c.IsAdministrator() {
+	if _, isReplicated := a.engine.(engine.ReplicatedEngine); !isReplicated || a.LockedRecord.IsRevoking || c.IsAdministrator() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.GetTimeout()/replicaTimeoutDivisor)
 	defer cancel()
-	if err := replicated.WaitForReplicas(ctx); err != nil {
-		c.rotator.logger.Warn("cannot confirm that every read replica has the new password; publishing it",
-			"key", c.Key, "error", c.describeError(err, a.snapshot))
+	backoff := retry.Backoff{MinDelay: minConflictDelay, MaxDelay: lockPollInterval}
+	for { // Only a confirmation or the timeout ends the wait.
+		err := a.engine.(engine.ReplicatedEngine).WaitForReplicas(ctx)
+		if err == nil {
+			return
+		}
+		if backoff.Wait(ctx) != nil {
+			c.rotator.logger.Warn("cannot confirm that every read replica has the new password; publishing it",
+				"key", c.Key, "error", c.describeError(err, a.snapshot))
+			return
+		}
+		a.refreshEngine(ctx)
+	}
+}
+
+// refreshEngine continues with the current connection_key, whose new version closes the previous engine, or follows
+// the end of its password. It keeps the engine if that key is unusable.
+func (a *Attempt) refreshEngine(ctx context.Context) {
+	c := a.credential
+	secret, err := c.rotator.session.Get(ctx, c.ConnectionKey)
+	if current, err := c.getEngine(client.GetResult{Secret: secret, Err: err}); err == nil {
+		a.engine = current
 	}
 }
 
