@@ -86,6 +86,7 @@ func (a *Attempt) BuildPublishedRecord(value []byte, password string) Record {
 	if a.IsRepublication {
 		record.Generation, record.RotationTime = locked.Generation, locked.RotationTime
 	}
+	record.IsUnconfirmed = record.RotationTime.IsZero() || locked.IsUnconfirmed
 	record.IsRevoking = locked.IsRevoking && record.isRequested()
 	return record
 }

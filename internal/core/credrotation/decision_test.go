@@ -224,7 +224,7 @@ func TestURLOfAdministratorsIsTestedFirstWithoutRecord(t *testing.T) {
 func TestSelectRecord(t *testing.T) {
 	rotationTime := time.Unix(1000, 0)
 	for name, test := range map[string]struct {
-		// history holds the versions from 1. A nil record is deleted.
+		// history holds the versions from 1. A nil record is destroyed.
 		history  []*Record
 		expected Record
 	}{
@@ -236,7 +236,7 @@ func TestSelectRecord(t *testing.T) {
 			[]*Record{{Generation: 1}, {Version: 2, Generation: 1, RequiredGeneration: 3, IsRevoking: true}, {Generation: 1}},
 			Record{Version: 2, Generation: 1, RequiredGeneration: 3, IsRevoking: true, IsUnverified: true},
 		},
-		"copy after a delete": {
+		"copy after a destroy": {
 			[]*Record{{Version: 1}, nil, {Version: 1, RotationTime: rotationTime}}, Record{Version: 1, IsUnverified: true},
 		},
 	} {

@@ -10,20 +10,35 @@ type StoredRecord struct {
 	Record    Record
 	Version   uint64
 	CreatedAt time.Time
+	// IsForeign reports a value that is no record.
+	IsForeign bool
 }
 
 // SelectRecord returns the latest record that a rotator has written, because a rollback, restore or overwrite of the
 // record undoes nothing in the database. Unless that is current, the result has IsUnverified.
-// readVersion returns a zero StoredRecord for a version that has no value or holds no record.
+// readVersion must also return a soft-deleted version, because only a version that is lost for good ends the search.
+// For that it returns a zero StoredRecord.
 func SelectRecord(current StoredRecord, readVersion func(version uint64) (StoredRecord, error)) (StoredRecord, error) {
+	readPrevious := func(version uint64) (StoredRecord, error) {
+		for ; version > 1; version-- {
+			if previous, err := readVersion(version - 1); err != nil || !previous.IsForeign {
+				return previous, err
+			}
+		}
+		return StoredRecord{}, nil
+	}
+	if current.IsForeign {
+		var err error
+		if current, err = readPrevious(current.Version); err != nil {
+			return StoredRecord{}, err
+		}
+		current.Record.IsUnverified = true
+	}
 	selected := current
 	for selected.Record.Version != selected.Version {
-		var previous StoredRecord
-		if selected.Version > 1 {
-			var err error
-			if previous, err = readVersion(selected.Version - 1); err != nil {
-				return StoredRecord{}, err
-			}
+		previous, err := readPrevious(selected.Version)
+		if err != nil {
+			return StoredRecord{}, err
 		}
 		// A record of v0.4.0 has no Version, so only a lost rotation or request shows that it is a copy.
 		order := cmp.Or(cmp.Compare(previous.Record.Generation, selected.Record.Generation),

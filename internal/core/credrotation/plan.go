@@ -42,6 +42,8 @@ type Record struct {
 	// Each is zero in the version of the record that was written at that time.
 	RotationTime time.Time `json:"rotation_time,omitzero"`
 	LockTime     time.Time `json:"lock_time,omitzero"`
+	// IsUnconfirmed reports that RotationTime may precede the publication's commit.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 }
 
 // AddRequest makes rotations due until requiredGeneration, and reports whether that has changed the record.
@@ -141,7 +143,7 @@ func (o Observation) GetDueTime(policy Policy) time.Time {
 // GetStartTime returns the earliest time for NewAttempt: the expiry of the lock, or else the due time. It waits
 // for the administrator's rotation, because logins with an outdated URL can lock that account.
 func (o Observation) GetStartTime(policy Policy) time.Time {
-	startTime := o.GetDueTime(policy)
+	startTime := o.GetSafeDueTime(policy)
 	if o.Record.IsLocked {
 		startTime = o.CopyRecord().LockTime.Add(policy.LockTimeout)
 	}

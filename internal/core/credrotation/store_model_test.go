@@ -15,6 +15,9 @@ import (
 // maxCopyCount keeps a rotator's last record among the 10 versions that the store retains by default.
 const maxCopyCount = 9
 
+// maxStaleReadTime is how long the store answers with the previous value while a write is undecided.
+const maxStaleReadTime = time.Minute
+
 // keyVersion is one version of the published key. A deleted one has no credential.
 type keyVersion struct {
 	credential Value
@@ -33,6 +36,11 @@ type storeModel struct {
 	restorePoints             [][2]int
 	copyCount                 int
 	isQuotaFull, isDatabaseUp bool
+
+	// commitDelay separates the log time of the next publication from its commit.
+	commitDelay time.Duration
+	// waitingRequest is that of a command which has read the record once, or nil.
+	waitingRequest *Request
 
 	attempt Attempt
 	// observation is what attempt has started from, and lockVersion is the record's version that it expects.
@@ -74,6 +82,11 @@ func (m *storeModel) saveRecord(record Record, expectedVersion int) (isSaved boo
 	if m.isQuotaFull || expectedVersion != len(m.records) {
 		return false
 	}
+	maxRotationCount := uint64(1)
+	if record.IsRevoking {
+		maxRotationCount += uint64(max(len(m.policy.Usernames), 1))
+	}
+	require.LessOrEqual(m.t, record.RequiredGeneration, record.Generation+maxRotationCount, "too many rotations are due")
 	record.Version, m.copyCount = uint64(expectedVersion+1), 0
 	m.writeRecord(record)
 	m.restorePoints = append(m.restorePoints, [2]int{len(m.keys), len(m.records)})
@@ -106,6 +119,9 @@ func (m *storeModel) readObservation() Observation {
 }
 
 func (m *storeModel) startAttempt() {
+	if o := m.readObservation(); o.ConfirmPublication(m.policy, m.now) {
+		m.saveRecord(o.CopyRecord(), len(m.records))
+	}
 	o := m.readObservation()
 	if startTime := o.GetStartTime(m.policy); m.now.Before(startTime) {
 		m.now = startTime
@@ -170,12 +186,14 @@ func (m *storeModel) setPassword(credential Value) {
 func (m *storeModel) publishCredential(credential Value) {
 	require.Equal(m.t, m.passwords[credential.Username], credential.Password, "the published password is refused")
 	if credential != m.lastPublication {
-		m.minEndTimes[m.lastPublication], m.lastPublication = m.now.Add(m.policy.Period), credential
+		lastReadTime := m.now.Add(min(m.commitDelay, maxStaleReadTime))
+		m.minEndTimes[m.lastPublication], m.lastPublication = lastReadTime.Add(m.policy.Period), credential
 	}
 	value, _ := json.Marshal(credential)
 	record := m.attempt.BuildPublishedRecord(value, credential.Password)
 	m.writeKey(credential)
 	m.saveRecord(record, m.lockVersion)
+	m.now, m.commitDelay = m.now.Add(m.commitDelay), 0
 	if m.isRequested = record.isRequested(); !m.isRequested {
 		require.Zero(m.t, findValidCredential(m.passwords, m.revokedCredentials), "a revoked password is valid")
 	}
@@ -194,16 +212,55 @@ func (m *storeModel) advanceRotator(losesRequest, losesReply bool) {
 	}
 }
 
-func (m *storeModel) requestRotation(revokesPrevious bool) {
+func (m *storeModel) saveRequest(request *Request) (isSaved bool) {
 	o := m.readObservation()
+	isComplete, _ := request.AddToRecord(&o, m.policy)
 	record := o.CopyRecord()
-	record.AddRequest(o.ComputeRequiredGeneration(m.policy, revokesPrevious), revokesPrevious)
-	if o.CheckAttempt(m.policy) != nil || !m.saveRecord(record, len(m.records)) {
-		return
+	if isComplete || o.CheckAttempt(m.policy) != nil || !m.saveRecord(record, len(m.records)) {
+		return false
 	}
 	m.isRequested = true
 	if m.lockVersion == len(m.records)-1 && m.attempt.MergeRequest(record) {
 		m.lockVersion++
+	}
+	return true
+}
+
+// advanceCommand starts a command that waits, as for a lock, or continues it.
+func (m *storeModel) advanceCommand() {
+	if m.waitingRequest != nil {
+		m.saveRequest(m.waitingRequest)
+		m.waitingRequest = nil
+		return
+	}
+	o := m.readObservation()
+	m.waitingRequest = &Request{RevokesPrevious: rapid.Bool().Draw(m.t, "revokes_previous")}
+	m.waitingRequest.AddToRecord(&o, m.policy)
+}
+
+func (m *storeModel) delayNextCommit() {
+	m.commitDelay = time.Duration(rapid.IntRange(1, 600).Draw(m.t, "delay_seconds")) * time.Second
+}
+
+// purgeRecord discards the record once the key has the published password, which is then its only copy.
+func (m *storeModel) purgeRecord() {
+	m.finishAttempts()
+	clear(m.records)
+	m.restorePoints = nil
+	m.finishAttempts()
+}
+
+// overwriteRecord saves a value that is no record, and deletes it as the rotator's error says.
+func (m *storeModel) overwriteRecord() {
+	if m.copyCount < maxCopyCount {
+		m.copyCount++
+		m.records = append(m.records, StoredRecord{Version: uint64(len(m.records) + 1), IsForeign: true})
+	}
+}
+
+func (m *storeModel) requestRotation(revokesPrevious bool) {
+	if !m.saveRequest(&Request{RevokesPrevious: revokesPrevious}) {
+		return
 	}
 	for username, password := range m.passwords {
 		if revokesPrevious && (len(m.policy.Usernames) > 0 || username == "a") {
@@ -218,7 +275,7 @@ func (m *storeModel) copyVersions(point [2]int) {
 	if selection != "record" {
 		m.writeKey(m.keys[point[0]-1].credential)
 	}
-	if selection != "key" && m.copyCount < maxCopyCount {
+	if selection != "key" && m.copyCount < maxCopyCount && !m.records[point[1]-1].IsForeign {
 		m.copyCount++
 		m.writeRecord(m.records[point[1]-1].Record)
 	}
@@ -247,19 +304,23 @@ func (m *storeModel) finishAttempts() {
 
 func (m *storeModel) runRandomEvent() {
 	events := map[string]func(){
-		"lost request": func() { m.advanceRotator(true, false) },
-		"lost reply":   func() { m.advanceRotator(false, true) },
-		"crash":        func() { m.attempt.Step = StepDone },
-		"quota":        func() { m.isQuotaFull = !m.isQuotaFull },
-		"outage":       func() { m.isDatabaseUp = !m.isDatabaseUp },
-		"pause":        func() { m.now = m.now.Add(m.policy.Period / 3) },
-		"rotate":       func() { m.requestRotation(false) },
-		"revoke":       func() { m.requestRotation(true) },
-		"rollback":     func() { m.copyVersions(drawRecent(m.t, m.restorePoints)) },
-		"grant":        func() { m.copyVersions([2]int{len(m.keys), len(m.records)}) },
-		"delete":       func() { m.writeKey(Value{}) },
-		"overwrite":    func() { m.writeKey(Value{"a", "wrong"}) },
-		"finish":       m.finishAttempts,
+		"lost request":     func() { m.advanceRotator(true, false) },
+		"lost reply":       func() { m.advanceRotator(false, true) },
+		"crash":            func() { m.attempt.Step = StepDone },
+		"full disks":       m.delayNextCommit,
+		"command":          m.advanceCommand,
+		"purge record":     m.purgeRecord,
+		"overwrite record": m.overwriteRecord,
+		"quota":            func() { m.isQuotaFull = !m.isQuotaFull },
+		"outage":           func() { m.isDatabaseUp = !m.isDatabaseUp },
+		"pause":            func() { m.now = m.now.Add(m.policy.Period / 3) },
+		"rotate":           func() { m.requestRotation(false) },
+		"revoke":           func() { m.requestRotation(true) },
+		"rollback":         func() { m.copyVersions(drawRecent(m.t, m.restorePoints)) },
+		"grant":            func() { m.copyVersions([2]int{len(m.keys), len(m.records)}) },
+		"delete":           func() { m.writeKey(Value{}) },
+		"overwrite":        func() { m.writeKey(Value{"a", "wrong"}) },
+		"finish":           m.finishAttempts,
 	}
 	events[rapid.SampledFrom(slices.Sorted(maps.Keys(events))).Draw(m.t, "event")]()
 }

@@ -156,7 +156,8 @@ func (a *Attempt) confirmLock(ctx context.Context) error {
 // a deliberately delayed replica must not prevent rotations. A revocation and an administrator's URL do not wait.
 func (a *Attempt) waitForReplicas(ctx context.Context) {
 	c := a.credential
-	if _, isReplicated := a.engine.(engine.ReplicatedEngine); !isReplicated || a.LockedRecord.IsRevoking || c.IsAdministrator() {
+	_, isReplicated := a.engine.(engine.ReplicatedEngine)
+	if !isReplicated || a.LockedRecord.IsRevoking || c.IsAdministrator() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.GetTimeout()/replicaTimeoutDivisor)

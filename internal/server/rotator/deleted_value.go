@@ -20,7 +20,7 @@ func (c *Credential) readDeletedValue(ctx context.Context, s snapshot) ([]byte, 
 	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
 	defer cancel()
 	secret, err := c.rotator.session.GetDeletedVersion(ctx, c.Key, s.PublishedVersion)
-	if errors.Is(err, client.ErrNotFound) && secret.IsDeleted && !secret.IsDestroyed {
+	if isSoftDeleted(secret, err) {
 		secret, err = c.readWhileUndeleted(ctx, s.PublishedVersion)
 	}
 	switch {

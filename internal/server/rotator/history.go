@@ -11,49 +11,91 @@ import (
 	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
 
+var errRecordDeleted = fmt.Errorf("%w: the record was deleted again", client.ErrConflict)
+
 // readOptionalVersion returns a zero Secret for a version that is deleted, destroyed, pruned or not readable.
 func (c *Credential) readOptionalVersion(ctx context.Context, key string, version uint64) (client.Secret, error) {
 	secret, err := c.rotator.session.GetVersion(ctx, key, version)
-	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataKey) || errors.Is(err, client.ErrDenied) {
+	if isUnreadable(err) {
 		return client.Secret{}, nil
 	}
 	return secret, err
 }
 
-// parseRecord returns a zero StoredRecord unless secret holds a record.
+func isUnreadable(err error) bool {
+	return errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDataKey) || errors.Is(err, client.ErrDenied)
+}
+
+// isSoftDeleted reports whether an undelete would make the result of a read readable.
+func isSoftDeleted(secret client.Secret, err error) bool {
+	return errors.Is(err, client.ErrNotFound) && secret.IsDeleted && !secret.IsDestroyed
+}
+
+// parseRecord returns a zero StoredRecord for a zero secret.
 func parseRecord(secret client.Secret) credrotation.StoredRecord {
 	stored := credrotation.StoredRecord{Version: secret.Version, CreatedAt: secret.CreatedAt}
 	if json.Unmarshal(secret.Value, &stored.Record) != nil {
-		return credrotation.StoredRecord{}
+		return credrotation.StoredRecord{Version: secret.Version, IsForeign: secret.Version != 0}
 	}
 	return stored
 }
 
-// undeleteRecord undeletes version of the record's key, and deletes it again if it holds no readable record.
-func (c *Credential) undeleteRecord(ctx context.Context, version uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
-	defer cancel()
-	if _, err := c.rotator.session.Commit(ctx, client.NewUndelete(c.stateKey, version)); err != nil {
-		return err
+// readRecordVersion is readOptionalVersion for the record's key. With mayUndelete it undeletes version, which may have
+// a request or the only working password, and deletes it again if it holds no readable record.
+func (c *Credential) readRecordVersion(ctx context.Context, version uint64, mayUndelete bool) (client.Secret, error) {
+	session := c.rotator.session
+	secret, err := session.GetVersion(ctx, c.stateKey, version)
+	if mayUndelete && isSoftDeleted(secret, err) {
+		if _, err := session.Commit(ctx, client.NewUndelete(c.stateKey, version)); err != nil {
+			return client.Secret{}, fmt.Errorf("undelete %s: %w", c.stateKey, err)
+		}
+		if secret, err = session.GetVersion(ctx, c.stateKey, version); isSoftDeleted(secret, err) {
+			return client.Secret{}, errRecordDeleted
+		}
+		if isUnreadable(err) || (err == nil && parseRecord(secret).IsForeign) {
+			if _, err := session.Commit(ctx, client.NewDelete(c.stateKey, version)); err != nil {
+				return client.Secret{}, fmt.Errorf("delete %s: %w", c.stateKey, err)
+			}
+		}
 	}
-	secret, err := c.readOptionalVersion(ctx, c.stateKey, version)
-	if err == nil && parseRecord(secret).Version == 0 {
-		_, err = c.rotator.session.Commit(ctx, client.NewDelete(c.stateKey, version))
+	if isUnreadable(err) {
+		return client.Secret{}, nil
 	}
-	return err
+	return secret, err
 }
 
-// selectRecord applies credrotation.SelectRecord to state, the current version of the record's key.
-func (c *Credential) selectRecord(ctx context.Context, state client.GetResult) (credrotation.StoredRecord, error) {
-	current := parseRecord(state.Secret)
-	if state.Err == nil && current.Version == 0 {
-		return current, fmt.Errorf("the value of %s is no rotator's record; delete that key or change state_prefix",
+// selectRecord applies credrotation.SelectRecord to state, the current version of the record's key, and gives state
+// its value if it undeletes a record there.
+func (c *Credential) selectRecord(
+	ctx context.Context, state *client.GetResult, mayUndelete bool,
+) (stored credrotation.StoredRecord, err error) {
+	var secret client.Secret
+	isDeleted := isSoftDeleted(state.Secret, state.Err)
+	if state.Err == nil {
+		secret = state.Secret
+	} else if isDeleted && mayUndelete {
+		if secret, err = c.readRecordVersion(ctx, state.CurrentVersion, true); err != nil {
+			return stored, err
+		}
+	}
+	current := parseRecord(secret)
+	if current.IsForeign && !isDeleted {
+		return stored, fmt.Errorf("the value of %s is no rotator's record; delete that key or change state_prefix",
 			c.stateKey)
 	}
-	return credrotation.SelectRecord(current, func(version uint64) (credrotation.StoredRecord, error) {
-		secret, err := c.readOptionalVersion(ctx, c.stateKey, version)
+	if current.Version != 0 && !current.IsForeign {
+		state.Value, state.Err = secret.Value, nil
+	}
+	// After a delete, v0.4.0 starts again at generation 0. Its first lock is no copy, and may have the only password.
+	if record := current.Record; record.Version == 0 && record.Generation == 0 && record.PendingPassword != "" {
+		mayUndelete = false
+	}
+	stored, err = credrotation.SelectRecord(current, func(version uint64) (credrotation.StoredRecord, error) {
+		secret, err := c.readRecordVersion(ctx, version, mayUndelete)
 		return parseRecord(secret), err
 	})
+	stored.Record.IsUnverified = stored.Record.IsUnverified || isDeleted
+	return stored, err
 }
 
 // findPreviousCredential returns the latest other credential that an administrator's URL has had for the same server,

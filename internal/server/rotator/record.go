@@ -99,7 +99,8 @@ func (c *Credential) saveFailure(ctx context.Context, s snapshot, failure error)
 	if err != nil {
 		return failure
 	}
-	if current.state.CurrentVersion != s.state.CurrentVersion {
+	// A destroy keeps the version, but restarts the generation to which the request in s refers.
+	if current.state.CurrentVersion != s.state.CurrentVersion || current.Record.Generation != s.Record.Generation {
 		return errLocked
 	}
 	hasNewRequest := current.Record.AddRequest(s.Record.RequiredGeneration, s.Record.IsRevoking)

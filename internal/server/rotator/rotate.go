@@ -1,7 +1,6 @@
 package rotator
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -58,10 +57,11 @@ func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious b
 	for _, credential := range credentials {
 		go func() {
 			var err error
-			request := &rotationRequest{revokesPrevious: revokesPrevious}
+			request := &credrotation.Request{RevokesPrevious: revokesPrevious}
 			if revokesPrevious {
 				err = credential.saveRequest(ctx, request, requestSlots)
 			}
+			mayBeUnsaved := err != nil
 			if credential.IsAdministrator() {
 				defer administrators.Done()
 			} else if err == nil {
@@ -76,7 +76,7 @@ func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious b
 			} else if errors.Is(err, context.Canceled) {
 				err = context.Cause(ctx)
 			}
-			if err != nil && revokesPrevious && !request.isSaved {
+			if mayBeUnsaved {
 				err = fmt.Errorf("the revocation may not be saved: %w", err)
 			}
 			results <- Result{Key: credential.Key, Err: err}
@@ -85,24 +85,6 @@ func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious b
 	for range credentials {
 		onResult(<-results)
 	}
-}
-
-// rotationRequest is a request to rotate one credential now.
-type rotationRequest struct {
-	// requiredGeneration fulfills the request. If it is 0, the first read sets it.
-	requiredGeneration uint64
-	revokesPrevious    bool
-	// isSaved reports that saveRequest has succeeded.
-	isSaved bool
-}
-
-// addToRecord adds the request to the record of s, unless that fulfills it.
-func (r *rotationRequest) addToRecord(s *snapshot, policy credrotation.Policy) (isComplete, isChanged bool) {
-	r.requiredGeneration = cmp.Or(r.requiredGeneration, s.ComputeRequiredGeneration(policy, r.revokesPrevious))
-	if s.Record.Generation >= r.requiredGeneration {
-		return true, false
-	}
-	return false, s.Record.AddRequest(r.requiredGeneration, r.revokesPrevious)
 }
 
 // repeatUntilComplete calls advance until it is complete, or fails for another cause than contention.
@@ -121,7 +103,7 @@ func repeatUntilComplete(ctx context.Context, advance func() (isComplete bool, e
 }
 
 // saveRequest saves request in the record, even if another rotator holds the lock.
-func (c *Credential) saveRequest(ctx context.Context, request *rotationRequest, slots *semaphore.Weighted) error {
+func (c *Credential) saveRequest(ctx context.Context, request *credrotation.Request, slots *semaphore.Weighted) error {
 	if err := slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -134,21 +116,20 @@ func (c *Credential) saveRequest(ctx context.Context, request *rotationRequest, 
 		if err != nil {
 			return false, err
 		}
-		if _, isChanged := request.addToRecord(&s, c.policy); isChanged {
+		if _, isChanged := request.AddToRecord(&s.Observation, c.policy); isChanged {
 			err = c.updateRecord(ctx, s)
 		}
-		request.isSaved = err == nil
-		return request.isSaved, err
+		return err == nil, err
 	})
 }
 
 // rotateNow returns once any rotator has fulfilled request.
-func (c *Credential) rotateNow(ctx context.Context, request *rotationRequest) error {
+func (c *Credential) rotateNow(ctx context.Context, request *credrotation.Request) error {
 	return repeatUntilComplete(ctx, func() (bool, error) { return c.advanceRequest(ctx, request) })
 }
 
 // advanceRequest runs at most one attempt for request.
-func (c *Credential) advanceRequest(ctx context.Context, request *rotationRequest) (isComplete bool, err error) {
+func (c *Credential) advanceRequest(ctx context.Context, request *credrotation.Request) (isComplete bool, err error) {
 	releaseSlot, err := c.acquireSlot(ctx)
 	if err != nil {
 		return false, err
@@ -158,14 +139,19 @@ func (c *Credential) advanceRequest(ctx context.Context, request *rotationReques
 	if err != nil {
 		return false, err
 	}
-	if isComplete, _ = request.addToRecord(&s, c.policy); isComplete {
+	if isComplete, _ = request.AddToRecord(&s.Observation, c.policy); isComplete {
 		return true, nil
 	}
 	if time.Now().Before(s.GetStartTime(c.policy)) {
 		return false, errLocked
 	}
-	err = c.runAttempt(ctx, s)
-	return err == nil && s.Record.Generation+1 >= request.requiredGeneration, err
+	if err := c.runAttempt(ctx, s); err != nil || !request.IsFulfilledBy(s.Record.Generation+1) {
+		return false, err
+	}
+	if s, err = c.readSnapshot(ctx); err == nil && s.ConfirmPublication(c.policy, time.Now()) {
+		_ = c.updateRecord(ctx, s) // A failure only delays the next rotation.
+	}
+	return true, nil
 }
 
 // runAttempt runs all steps. It returns client.ErrConflict if another rotator or writer came first.

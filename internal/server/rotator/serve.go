@@ -89,6 +89,9 @@ func (c *Credential) rotateIfDue(ctx context.Context) (time.Duration, error) {
 		return 0, err
 	}
 	c.recordDueTime(s.GetDueTime(c.policy))
+	if s.ConfirmPublication(c.policy, time.Now()) {
+		return 0, c.updateRecord(ctx, s)
+	}
 	delay, err := c.computeStartDelay(ctx, s.Observation)
 	if err != nil {
 		return 0, err
@@ -109,7 +112,7 @@ func (c *Credential) rotateIfDue(ctx context.Context) (time.Duration, error) {
 
 // computeStartDelay returns the time until the next attempt may start. A period must also have ended in log time.
 func (c *Credential) computeStartDelay(ctx context.Context, o credrotation.Observation) (time.Duration, error) {
-	delay, dueTime := time.Until(o.GetStartTime(c.policy)), o.GetDueTime(c.policy)
+	delay, dueTime := time.Until(o.GetStartTime(c.policy)), o.GetSafeDueTime(c.policy)
 	if delay > 0 || dueTime.IsZero() {
 		return delay, nil
 	}
@@ -152,8 +155,9 @@ func (c *Credential) rotateIfRefused(ctx context.Context) (isRepaired bool) {
 	case ctx.Err() != nil:
 	case errors.Is(err, engine.ErrPasswordRefused) && !c.IsAdministrator(): // A refused administrator can repair nothing.
 		c.rotator.logger.Warn("the database refuses the published password; rotating", "key", c.Key, "error", err)
-		// If s is outdated, that generation is already published.
-		return c.rotateNow(ctx, &rotationRequest{requiredGeneration: s.ComputeRequiredGeneration(c.policy, false)}) == nil
+		request := &credrotation.Request{}
+		request.AddToRecord(&s.Observation, c.policy) // If s is outdated, a later publication has fulfilled it.
+		return c.rotateNow(ctx, request) == nil
 	case mayBeRefused:
 		err = c.saveFailure(ctx, s, fmt.Errorf("test of the published password: %w", err))
 		c.rotator.logger.Warn("cannot log in with the published password", "key", c.Key, "error", err)

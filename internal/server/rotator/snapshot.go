@@ -18,22 +18,13 @@ type snapshot struct {
 	state, published, connection client.GetResult
 }
 
-// readSnapshot first undeletes a soft-deleted record, because it may have a request or the only working password.
+// readSnapshot undeletes the versions of the record that it needs.
 func (c *Credential) readSnapshot(ctx context.Context) (snapshot, error) {
-	s, err := c.readStoredSnapshot(ctx)
-	if err != nil || !s.state.IsDeleted || s.state.IsDestroyed {
-		return s, err
-	}
-	if err := c.undeleteRecord(ctx, s.state.CurrentVersion); err != nil {
-		return s, fmt.Errorf("undelete %s: %w", c.stateKey, err)
-	}
-	s, err = c.readStoredSnapshot(ctx)
-	s.Record.IsUnverified = true
-	return s, err
+	return c.readStoredSnapshot(ctx, true)
 }
 
-// readStoredSnapshot writes nothing, so a deleted record counts as empty.
-func (c *Credential) readStoredSnapshot(ctx context.Context) (s snapshot, err error) {
+// readStoredSnapshot writes nothing without mayUndelete, so a deleted record then counts as empty.
+func (c *Credential) readStoredSnapshot(ctx context.Context, mayUndelete bool) (s snapshot, err error) {
 	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
 	defer cancel()
 	keys := []string{c.stateKey, c.Key}
@@ -57,7 +48,7 @@ func (c *Credential) readStoredSnapshot(ctx context.Context) (s snapshot, err er
 			return s, fmt.Errorf("read %s: %w", result.Key, result.Err)
 		}
 	}
-	stored, err := c.selectRecord(ctx, s.state)
+	stored, err := c.selectRecord(ctx, &s.state, mayUndelete)
 	if err != nil {
 		return s, err
 	}

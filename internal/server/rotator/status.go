@@ -25,7 +25,7 @@ type Status struct {
 func ReadStatuses(ctx context.Context, credentials []*Credential) ([]Status, error) {
 	statuses := make([]Status, len(credentials))
 	return statuses, runConcurrently(ctx, credentials, maxConcurrentReads, func(ctx context.Context, index int, c *Credential) error {
-		s, err := c.readStoredSnapshot(ctx)
+		s, err := c.readStoredSnapshot(ctx, false)
 		statuses[index] = Status{
 			Key: c.Key, Engine: c.Engine, State: c.describeState(s), Username: s.PublishedUsername, Generation: s.Record.Generation,
 			RotatedAt: s.PublishedTime, DueAt: s.GetDueTime(c.policy), LastError: s.Record.LastError,

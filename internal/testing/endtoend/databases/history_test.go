@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
+	"github.com/rivenmoor/heptad/internal/server/rotator"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
@@ -68,9 +69,10 @@ func TestCommandEngineUnderProtocolVersion1(t *testing.T) {
 	f := startFixtureWithOptions(t, endtoend.Options{HasBaseRules: true})
 	endtoend.PutValue(t, f.session, "org1/admin/provider", []byte("provider-secret"))
 	runSubtests(t, map[string]func(*testing.T){
-		"DeleteKeepsEditedFields": f.testDeleteKeepsEditedFields,
-		"EarlierReleasesRecord":   f.testDeleteWithEarlierReleasesRecord,
-		"StaysUnreadable":         f.testDeletedValueStaysUnreadableUnderProtocolVersion1,
+		"DeleteKeepsEditedFields":      f.testDeleteKeepsEditedFields,
+		"EarlierReleasesRecord":        f.testDeleteWithEarlierReleasesRecord,
+		"ChangedRecordKeepsRevocation": f.testChangedRecordKeepsRevocation,
+		"StaysUnreadable":              f.testDeletedValueStaysUnreadableUnderProtocolVersion1,
 	})
 }
 
@@ -123,6 +125,66 @@ func (f *fixture) testDeletedRecordIsRecovered(t *testing.T) {
 	f.rotateOnce(t, rotation)
 	f.rotateOnce(t, rotation)
 	require.EqualValues(t, 3, f.readStatus(t, rotation).Generation)
+}
+
+// testChangedRecordKeepsRevocation changes a record that has a saved revocation, before any rotator reads it.
+func (f *fixture) testChangedRecordKeepsRevocation(t *testing.T) {
+	tests := map[string]func(*testing.T){}
+	for _, changes := range []string{
+		"delete,rollback", "overwrite,rollback", "overwrite,delete", "rollback,delete,rollback",
+		"delete,overwrite,delete", "delete,rollback,delete",
+	} {
+		tests[changes] = func(t *testing.T) {
+			rotation := buildCommandRotation(strings.ReplaceAll(changes, ",", "-"), "", "")
+			f.rotateOnce(t, rotation)
+			stateKey := getStateKey(rotation)
+			operations := map[string]client.Operation{
+				"delete": client.NewDelete(stateKey), "overwrite": client.NewPut(stateKey, []byte("no record")),
+				"rollback": client.NewPut(stateKey, f.readSecret(t, stateKey).Value),
+			}
+			f.editRecord(t, rotation, func(record *credrotation.Record) {
+				record.Version++
+				record.AddRequest(3, true)
+			})
+			for change := range strings.SplitSeq(changes, ",") {
+				f.commitOperations(t, operations[change])
+			}
+			record := f.runUntilStep(t, rotation, credrotation.StepPublish).LockedRecord
+			require.True(t, record.IsRevoking)
+			require.EqualValues(t, 3, record.RequiredGeneration)
+		}
+	}
+	runSubtests(t, tests)
+}
+
+func (f *fixture) testEarlierReleasesLockAfterDelete(t *testing.T) {
+	rotation := buildCommandRotation("earlier-lock", "", "")
+	f.rotateOnce(t, rotation)
+	f.commitOperations(t, client.NewDelete(getStateKey(rotation)))
+	lock := `{"generation":0,"pending_username":"b","pending_password":"applied","is_locked":true}`
+	endtoend.PutValue(t, f.session, getStateKey(rotation), []byte(lock))
+	attempt, err := f.openCredential(t, rotation).StartAttempt(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, attempt.LockedRecord.Generation)
+}
+
+// testDiscardedRecordRepeatsNoRotation purges the record during a command's login test, before its first write.
+func (f *fixture) testDiscardedRecordRepeatsNoRotation(t *testing.T) {
+	directory := t.TempDir()
+	script := `cd "$1"; if [ -e pause ]; then touch paused; while [ -e pause ]; do sleep 0.05; done; fi`
+	rotation, pausePath := buildCommandRotation("discarded", script, directory), filepath.Join(directory, "pause")
+	for range 3 {
+		f.rotateOnce(t, rotation)
+	}
+	f.commitOperations(t, client.NewPut(getStateKey(rotation), f.readSecret(t, getStateKey(rotation)).Value))
+	require.NoError(t, os.WriteFile(pausePath, nil, 0o600))
+	credentials, results := []*rotator.Credential{f.openCredential(t, rotation)}, make(chan rotator.Result, 1)
+	go rotator.RotateNow(t.Context(), credentials, false, func(result rotator.Result) { results <- result })
+	endtoend.WaitUntil(t, func() error { _, err := os.Stat(pausePath + "d"); return err })
+	f.commitOperations(t, client.NewPurge(getStateKey(rotation)))
+	require.NoError(t, os.Remove(pausePath))
+	require.NoError(t, (<-results).Err)
+	require.EqualValues(t, 4, f.readSecret(t, rotation.Key).Version)
 }
 
 // editRecord saves the record of rotation after edit has changed it.

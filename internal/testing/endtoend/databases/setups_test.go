@@ -30,11 +30,13 @@ func TestServerSetups(t *testing.T) {
 		"postgresql/PgBouncer": f.testPgBouncer, "postgresql/AdminOption": f.testAdminOption,
 		"postgresql/LaggingStandby": f.testLaggingStandby, "postgresql/DisabledUser": f.testDisabledUser,
 		"postgresql/WaitsForStandby": f.testPublicationWaitsForStandby, "postgresql/MultipleHosts": f.testMultipleHosts,
+		"postgresql/HungHost": f.testHungHost, "postgresql/InterruptedWait": f.testInterruptedWaitForStandby,
 		"postgresql/MissingSynchronousStandby": f.testMissingSynchronousStandby,
 		"mariadb/Lockout":                      f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
 		"redis/NoACLFile": f.testRedisWithoutACLFile, "redis/ReadOnly": f.testReadOnlyRedis,
 		"mariadb/RepairedAdministrator": f.testRepairedMariaDBAdministratorIsCurrent,
 		"redis/RepairedAdministrator":   f.testRepairedAdministratorIsCurrent,
+		"redis/DestroyedRecord":         f.testDestroyedRecordRepeatsNoRotation,
 		"redis/FullQuota":               f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
 	} {
 		if serverName, _, _ := strings.Cut(name, "/"); slices.Contains(names, serverName) {
@@ -206,6 +208,54 @@ func (f *fixture) testMultipleHosts(t *testing.T) {
 	require.NoError(t, s.logIn(t.Context(), current))
 	f.commitOperations(t, client.NewDelete(dependent.Key))
 	require.Equal(t, current, f.rotateOnce(t, dependent))
+	f.requireRotation(t, f.writeConfig(t, "", rotation), "--all") // Unlike rotateOnce, it repeats no failed attempt.
+}
+
+// testHungHost lists a host first that accepts connections and never answers.
+func (f *fixture) testHungHost(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "postgresql", false), "hung")
+	s, proxy := e.server, startProxy(t, e.server.address)
+	proxy.isPaused.Store(true)
+	rotation, dependent := e.createAdministratorRotation(t, "owner"), s.createRotation(t, "app")
+	dependent.ConnectionKey = rotation.Key
+	connection := s.buildURL(proxy.address+","+s.address, f.readPublished(t, rotation.Key))
+	for range 2 { // The second time, the primary refuses the URL's password, and the record has the valid one.
+		endtoend.PutValue(t, f.session, rotation.Key, []byte(connection))
+		f.requireRotation(t, f.writeConfig(t, "", rotation, dependent), "--all")
+		require.NoError(t, s.logIn(t.Context(), f.readPublished(t, rotation.Key)))
+		require.NoError(t, s.logIn(t.Context(), f.readPublished(t, dependent.Key)))
+	}
+}
+
+// testInterruptedWaitForStandby ends an attempt's access to the primary between apply and login.
+func (f *fixture) testInterruptedWaitForStandby(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "postgresql", false), "interrupted")
+	s, owner, rotation := e.server, e.createAdministratorRotation(t, "owner"), e.server.createRotation(t, "app")
+	rotation.ConnectionKey, rotation.Timeout = owner.Key, &config.Duration{Duration: time.Hour}
+	s.runStatements(t, "GRANT pg_read_all_stats TO owner")
+	standby := s.startStandby(t, "2s")
+	credential := f.openCredential(t, rotation)
+	endSessions := func() {
+		s.runStatements(t, "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'owner'")
+	}
+	for name, interrupt := range map[string]func(){
+		"broken connection": endSessions,
+		"ended password":    func() { f.rotateOnce(t, owner); endSessions() },
+		"closed engine": func() {
+			endtoend.PutValue(t, f.session, owner.Key, f.readSecret(t, owner.Key).Value)
+			_, err := credential.StartAttempt(t.Context())
+			require.NoError(t, err)
+		},
+	} {
+		attempt, err := credential.StartAttempt(t.Context())
+		require.NoError(t, err)
+		for attempt.Step <= credrotation.StepApply {
+			attempt.RunStep(endtoend.NewContext(t))
+		}
+		interrupt()
+		require.NoError(t, finishAttempt(t, attempt), name)
+		require.NoError(t, standby.logIn(t.Context(), f.readPublished(t, rotation.Key)), name)
+	}
 }
 
 // testMissingSynchronousStandby cancels the wait of COMMIT, which makes the change visible.
@@ -231,6 +281,24 @@ func (f *fixture) testMissingSynchronousStandby(t *testing.T) {
 		return s.logIn(t.Context(), credrotation.Value{Username: record.PendingUsername, Password: record.PendingPassword})
 	})
 	require.NoError(t, s.logIn(t.Context(), f.rotateOnce(t, rotation)))
+}
+
+// testDestroyedRecordRepeatsNoRotation destroys the record during a login test, whose failure saves the request.
+func (f *fixture) testDestroyedRecordRepeatsNoRotation(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "redis", false), "destroyed")
+	rotation, proxy := e.createAdministratorRotation(t, "owner"), startProxy(t, e.server.address)
+	endtoend.PutValue(t, f.session, rotation.Key, []byte(e.server.buildURL(proxy.address, f.rotateOnce(t, rotation))))
+	proxy.isPaused.Store(true)
+	rotation.Timeout = &config.Duration{Duration: stepTimeout}
+	credentials, results := []*rotator.Credential{f.openCredential(t, rotation)}, make(chan rotator.Result, 1)
+	destroy := client.NewDestroy(getStateKey(rotation), f.readSecret(t, getStateKey(rotation)).Version)
+	go rotator.RotateNow(t.Context(), credentials, false, func(result rotator.Result) { results <- result })
+	time.Sleep(stepTimeout / 2)
+	f.commitOperations(t, destroy)
+	require.Error(t, (<-results).Err)
+	f.editRecord(t, rotation, func(record *credrotation.Record) {
+		require.Equal(t, record.Generation+1, record.RequiredGeneration)
+	})
 }
 
 func (f *fixture) testLockout(t *testing.T) {
