@@ -41,11 +41,9 @@ func (s *Session) RewrapDataKeysWithTimeout(ctx context.Context, namespace strin
 	return runWrites(ctx, func(ctx context.Context) (uint64, error) {
 		err := wrapper.saveWraps(ctx)
 		if wrapper.versionCount == 0 { // No batch was written.
-			repair := &wire.RepairWraps{Namespace: namespace, CompletedCompanies: []string{s.company}}
 			denialContext, cancel := applyOptionalTimeout(ctx, batchTimeout)
 			defer cancel()
-			err = s.recordDenial(denialContext, err, namespace,
-				&wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}})
+			err = s.recordDenial(denialContext, err, namespace, s.buildEmptyRepair(namespace))
 		}
 		if err == nil && wrapper.skippedCount > 0 {
 			err = fmt.Errorf("%s: skipped %d of %d data key versions: %w",

@@ -30,14 +30,14 @@ An operator or auditor compares FILE with the whole company, and an administrato
 
 func newAccessGroupCommand() *cobra.Command {
 	return newGroupCommand("access", "Manage and review your company's namespaces and grants with a file",
-		newPlanCommand(applyPlan, &cobra.Command{
+		newPlanCommand(applyPlan, true, &cobra.Command{
 			Use:   "apply FILE|-",
 			Short: "Create the namespaces and set the grants of a file",
 			Long: "Validate FILE, print the plan, and apply it. An invalid file changes nothing, and a second run has no effect.\n" +
 				"--timeout applies to the comparison and to each batch of checks and changes." + accessFileHelp,
 			Example: "  heptad access apply access.toml\n  heptad access apply access.toml --prune",
 		}),
-		newPlanCommand(reportDifference, &cobra.Command{
+		newPlanCommand(reportDifference, false, &cobra.Command{
 			Use:     "diff FILE|-",
 			Short:   "Print what apply would change",
 			Long:    "Print what apply would change. The exit status is 0 if that is nothing, and otherwise 4." + accessFileHelp,
@@ -49,7 +49,8 @@ func newAccessGroupCommand() *cobra.Command {
 type planAction func(session *client.Session, call *invocation, plan *accessfile.Plan) error
 
 // newPlanCommand makes command compare the file in its argument with the cluster, and pass the result to usePlan.
-func newPlanCommand(usePlan planAction, command *cobra.Command) *cobra.Command {
+// With isWrite, a denial is recorded in the audit log.
+func newPlanCommand(usePlan planAction, isWrite bool, command *cobra.Command) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
 	removesOmitted := command.Flags().Bool("prune", false, "also remove the grants that the file omits; namespaces and blocks stay")
 	return newClientCommand(command, func(call *invocation) error {
@@ -59,10 +60,15 @@ func newPlanCommand(usePlan planAction, command *cobra.Command) *cobra.Command {
 		}
 		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
 			plan, err := buildAccessPlan(ctx, session, call, content, *removesOmitted)
-			if err != nil {
+			if err == nil {
+				err = usePlan(session, call, plan)
+			}
+			if !isWrite {
 				return err
 			}
-			return usePlan(session, call, plan)
+			ctx, cancel := context.WithTimeout(call.command.Context(), call.timeout)
+			defer cancel()
+			return accessfile.RecordDenial(ctx, session, err)
 		})
 	})
 }

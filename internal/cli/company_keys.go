@@ -302,7 +302,8 @@ func listRewrappedScopes(
 		return nil, err
 	}
 	if len(scopes) == 0 {
-		return nil, fmt.Errorf("%w: %s has access to no namespace of its company", client.ErrDenied, session.GetID())
+		err := fmt.Errorf("%w: %s has access to no namespace of its company", client.ErrDenied, session.GetID())
+		return nil, session.RecordDenial(ctx, err, client.DeniedWrite{RewrapScope: session.GetCompany() + "/default"})
 	}
 	for _, company := range listCompanies(session) { // The read has brought the member list up to date.
 		if !company.IsVoter && company.Name != session.GetCompany() && !usesRecoveryKey {

@@ -3,6 +3,7 @@ package accessfile
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -48,7 +49,7 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 	access := Access{Namespaces: slices.Compact(namespaces)}
 	for _, namespace := range access.Namespaces {
 		if err := requireAdministrator(ctx, session, namespace); err != nil {
-			return Access{}, err
+			return Access{}, checkError{err, f.findFirstWrite(namespace)}
 		}
 		grants, err := listGrants(ctx, session, namespace)
 		if err != nil {
@@ -57,6 +58,33 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 		access.Grants = append(access.Grants, grants...)
 	}
 	return access, nil
+}
+
+// findFirstWrite returns the file's first grant in namespace, or else the creation of namespace.
+func (f *File) findFirstWrite(namespace string) client.DeniedWrite {
+	for _, grant := range f.Grants {
+		if cmp.Or(GetNamespace(grant.Scope), grant.Scope) == namespace {
+			return client.DeniedWrite{Grant: grant}
+		}
+	}
+	return client.DeniedWrite{Namespace: namespace}
+}
+
+// checkError is a failed check of the permission for write.
+type checkError struct {
+	error
+	write client.DeniedWrite
+}
+
+func (e checkError) Unwrap() error { return e.error }
+
+// RecordDenial returns err. If ReadCurrent or CheckPermissions has returned it for a missing permission, the replicas
+// first record the write that needs that permission.
+func RecordDenial(ctx context.Context, session *client.Session, err error) error {
+	if failure, isCheckError := errors.AsType[checkError](err); isCheckError {
+		return session.RecordDenial(ctx, err, failure.write)
+	}
+	return err
 }
 
 // listGrants and getPermissions wait for the company's request rate, which under a low quota the previous list page
@@ -129,7 +157,8 @@ func (p *Plan) CheckPermissions(ctx context.Context, session *client.Session, ti
 		return nil
 	}
 	if len(p.CreatedNamespaces) > 0 {
-		return fmt.Errorf("%w: only an operator can create the namespace %s", client.ErrDenied, p.CreatedNamespaces[0])
+		err := fmt.Errorf("%w: only an operator can create the namespace %s", client.ErrDenied, p.CreatedNamespaces[0])
+		return checkError{err, client.DeniedWrite{Namespace: p.CreatedNamespaces[0]}}
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -139,14 +168,19 @@ func (p *Plan) CheckPermissions(ctx context.Context, session *client.Session, ti
 	}
 	for _, grant := range grants {
 		if isDelegation(grant.Permission) {
-			return fmt.Errorf("%w: only an operator can change the permission %s on %s", client.ErrDenied, grant.Permission, grant.Scope)
+			return checkError{fmt.Errorf("%w: only an operator can change the permission %s on %s",
+				client.ErrDenied, grant.Permission, grant.Scope), p.buildDeniedWrite(grant)}
 		}
 		if namespace := GetNamespace(grant.Scope); !isChecked[namespace] {
 			if err := requireAdministrator(ctx, session, namespace); err != nil {
-				return err
+				return checkError{err, p.buildDeniedWrite(grant)}
 			}
 			isChecked[namespace] = true
 		}
 	}
 	return nil
+}
+
+func (p *Plan) buildDeniedWrite(grant client.ScopedGrant) client.DeniedWrite {
+	return client.DeniedWrite{Grant: grant, IsRemoval: slices.Contains(p.RemovedGrants, grant)}
 }

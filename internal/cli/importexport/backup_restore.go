@@ -82,6 +82,11 @@ func (i *Importer) readBackupKeys(ctx context.Context, revert Revert, source mvc
 			break
 		}
 	}
+	if errors.Is(err, client.ErrDenied) && !i.IsDryRun {
+		return sendRequest(ctx, i, func(ctx context.Context) (map[string]backupKey, error) {
+			return nil, i.Session.RecordDenial(ctx, err, client.DeniedWrite{PutKey: storedKeys[0].Name})
+		})
+	}
 	return keys, err
 }
 

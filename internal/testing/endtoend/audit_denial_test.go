@@ -1,15 +1,16 @@
 package endtoend
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestWritesThatTheClientRefusesAreRecorded(t *testing.T) {
@@ -46,8 +47,7 @@ func listDeniedWrites(t *testing.T, cluster *Cluster, member int) (writes []stri
 	return slices.Compact(writes)
 }
 
-// Known issue: the command stops at a query of its permissions, which replicas do not record.
-func TestDeniedAccessApplyIsRecorded(t *testing.T) {
+func TestCommandsThatAreDeniedBeforeTheirFirstWriteAreRecorded(t *testing.T) {
 	t.Parallel()
 	cluster, directory := StartCluster(t, Options{}), t.TempDir()
 	company := cluster.Companies[0]
@@ -55,24 +55,48 @@ func TestDeniedAccessApplyIsRecorded(t *testing.T) {
 	require.NoError(t, os.WriteFile(tokenPath, []byte(cluster.RequireCommand(0, "workload", "token", "web")), 0o600))
 	cluster.RequireCommand(0, "workload", "enroll", "--trust", company.TrustPath, "--issuer", company.IssuerAddress,
 		"--token-file", tokenPath, "--dir", directory)
-	const grant = "[[grant]]\nscope = 'org1/default'\ngrantee = 'org1/web'\npermission = 'read'\n"
-	require.NoError(t, os.WriteFile(accessPath, []byte(grant), 0o600))
-	result := cluster.RunCommand(0, "access", "apply", accessPath, "--config", filepath.Join(directory, "client.toml"))
-	require.Contains(t, result.Stderr, "does not have the permission admin")
-	writes := listDeniedWrites(t, cluster, 0)
-	knownbugtest.ExpectFailure(t, `\(nil\) does not contain "grant org1/default"`, func(t require.TestingT) {
-		require.Contains(t, writes, "grant org1/default")
-	})
-	testDeniedRewrapOfAllNamespacesIsRecorded(t, cluster, filepath.Join(directory, "client.toml"))
-}
+	var expected []string
+	// requireDenied runs a command as the workload. It must add exactly expectedWrites to the log.
+	requireDenied := func(expectedWrites []string, arguments ...string) string {
+		t.Helper()
+		result := cluster.RunCommand(0, append(arguments, "--config", filepath.Join(directory, "client.toml"))...)
+		require.Contains(t, result.Stderr, "denied")
+		expected = append(expected, expectedWrites...)
+		assert.ElementsMatch(t, expected, listDeniedWrites(t, cluster, 0), "arguments=%q", arguments)
+		return result.Stderr
+	}
+	saveAccessFile := func(content string) { require.NoError(t, os.WriteFile(accessPath, []byte(content), 0o600)) }
+	formatGrant := func(scope, permission string) string {
+		return fmt.Sprintf("[[grant]]\nscope = %q\ngrantee = 'org1/web'\npermission = %q\n", scope, permission)
+	}
 
-// Known issue: the command refuses a caller without any grant before it sends a write.
-func testDeniedRewrapOfAllNamespacesIsRecorded(t *testing.T, cluster *Cluster, configPath string) {
-	previousWrites := listDeniedWrites(t, cluster, 0)
-	result := cluster.RunCommand(0, "company", "rewrap", "--config", configPath)
-	require.Contains(t, result.Stderr, "has access to no namespace")
-	writes := listDeniedWrites(t, cluster, 0)
-	knownbugtest.ExpectFailure(t, `^"0" is not greater than "0"`, func(t require.TestingT) {
-		require.Greater(t, len(writes), len(previousWrites))
-	})
+	saveAccessFile(formatGrant("org1/default", "read"))
+	requireDenied(nil, "access", "diff", accessPath)
+	require.Contains(t, requireDenied([]string{"grant org1/default"}, "access", "apply", accessPath),
+		"does not have the permission admin")
+	saveAccessFile(formatGrant("org1/default/inner/", "read"))
+	requireDenied([]string{"grant org1/default/inner/"}, "access", "apply", accessPath)
+	saveAccessFile(formatGrant("org1", "audit"))
+	requireDenied([]string{"grant org1/"}, "access", "apply", accessPath)
+	saveAccessFile("namespaces = ['org1/new']\n")
+	requireDenied([]string{"create_namespace org1/new"}, "access", "apply", accessPath)
+	require.Contains(t, requireDenied([]string{"repair_wraps org1/default"}, "company", "rewrap"),
+		"has access to no namespace")
+
+	backupPath := filepath.Join(directory, "backup")
+	cluster.RequireCommand(0, "kv", "put", "org1/default/key", "value")
+	cluster.RequireCommand(0, "backup", "create", backupPath)
+	cluster.RequireCommand(0, "namespace", "grant", "org1/default", "org1/web", "--permission", "read-write")
+	requireDenied(nil, "kv", "restore", "org1/default/", "--from-backup", backupPath) // The cluster allows that put.
+	cluster.RequireCommand(0, "namespace", "grant", "org1/default", "org1/web", "--permission", "read")
+	requireDenied(nil, "kv", "restore", "org1/default/", "--from-backup", backupPath, "--dry-run")
+	requireDenied([]string{"put org1/default/key"}, "kv", "restore", "org1/default/", "--from-backup", backupPath)
+
+	// An auditor can compare the file, so the check of the plan denies it.
+	cluster.RequireCommand(0, "namespace", "grant", "org1", "org1/web", "--permission", "audit")
+	saveAccessFile("namespaces = ['org1/default']\n" + formatGrant("org1", "audit"))
+	requireDenied([]string{"remove_grant org1/default"}, "access", "apply", accessPath, "--prune")
+	secret, err := cluster.OpenSession(0).Get(NewContext(t), "org1/default/key")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, secret.Version)
 }
