@@ -46,6 +46,9 @@ func (r *Recorder) Fetch(ctx context.Context, company string, request *wire.Audi
 	page, err := fetchReads(files, company, request)
 	if err == nil {
 		markDeletedReads(page, files, company, request)
+		if page.Segment == page.NewestSegment && log.hasUnmarkedLoss(company) {
+			page.Frames = append(page.Frames, buildGapFrame(Segment{FirstKey: uint64(time.Now().UnixNano())}, regularRecords))
+		}
 		files.markExported(company, request.AfterSegment, page.Segment)
 	}
 	return page, err

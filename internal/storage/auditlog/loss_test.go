@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -13,11 +14,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile/disktest"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -160,29 +161,68 @@ func TestDamagedFrameLeavesGap(t *testing.T) {
 	require.Equal(t, []string{"restart  0", "get intact 0", "gap  0"}, reads)
 }
 
-// Known issue: the count of dropped records exists only in memory.
+// newFillableDisk returns a disk on which the audit logs have no space while isFull is set.
+func newFillableDisk() (disk vfs.FS, isFull *atomic.Bool) {
+	isFull = &atomic.Bool{}
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && strings.HasPrefix(operation.Path, "/audit") && disktest.NeedsSpace(operation) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), isFull
+}
+
+func countGaps(t *testing.T, recorder *Recorder) int {
+	reads, _ := listReads(t, recorder)
+	return len(slices.DeleteFunc(reads, func(read string) bool { return !strings.HasPrefix(read, "gap") }))
+}
+
 func TestReadsDroppedOnFullDiskLeaveGapAfterRestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewMem()
-		recorder := newTestRecorder(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if strings.HasPrefix(operation.Path, "/audit") && disktest.NeedsSpace(operation) {
-				return syscall.ENOSPC
+	for _, startsFull := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			disk, isFull := newFillableDisk()
+			isFull.Store(startsFull)
+			recorder := newTestRecorder(disk)
+			stop := recorder.Start()
+			defer func() { stop() }()
+			restartRecorder := func(hasSpace bool) {
+				stop()
+				isFull.Store(!hasSpace)
+				recorder = newTestRecorder(disk)
+				stop = recorder.Start()
 			}
-			return nil
-		})))
+			listReads(t, recorder)
+			isFull.Store(true)
+			recordGet(recorder, "org1/default/dropped")
+			time.Sleep(time.Minute)
+			require.NotZero(t, recorder.GetLostReadCount())
+			assert.Equal(t, 1, countGaps(t, recorder), "before the restart, startsFull=%v", startsFull)
+			restartRecorder(false)
+			assert.Equal(t, 1, countGaps(t, recorder), "on the full disk, startsFull=%v", startsFull)
+			for range 2 { // The second start adds no gap.
+				restartRecorder(true)
+				assert.Equal(t, 1, countGaps(t, recorder), "with space, startsFull=%v", startsFull)
+			}
+			require.Contains(t, testCursor{}.fetchReads(t, recorder), "gap  0")
+		})
+	}
+}
+
+func TestStoredGapIsNotRepeatedAfterRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, isFull := newFillableDisk()
+		recorder := newTestRecorder(disk)
 		stop := recorder.Start()
+		listReads(t, recorder)
+		isFull.Store(true)
 		recordGet(recorder, "org1/default/dropped")
 		time.Sleep(time.Minute)
-		require.NotZero(t, recorder.GetLostReadCount())
+		isFull.Store(false)
+		time.Sleep(time.Minute)
+		require.Equal(t, 1, countGaps(t, recorder))
 		stop()
-
 		recorder = newTestRecorder(disk)
 		defer recorder.Start()()
-		reads, _ := listReads(t, recorder)
-		require.NotContains(t, reads, "get org1/default/dropped 0")
-		hasGap := slices.ContainsFunc(reads, func(read string) bool { return strings.HasPrefix(read, "gap") })
-		knownbugtest.ExpectFailure(t, `^Should be true Messages: reads=\["restart 0"\]`, func(t require.TestingT) {
-			require.True(t, hasGap, "reads=%q", reads)
-		})
+		require.Equal(t, 1, countGaps(t, recorder))
 	})
 }

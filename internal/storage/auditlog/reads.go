@@ -213,7 +213,7 @@ func (r *Recorder) encodeBuffers() {
 	for _, stream := range r.readStreams {
 		if gapCount := r.readLog.takeGap(stream.company); gapCount > 0 {
 			stream.appendRead(&audit.Read{Kind: audit.KindGap, TimeMs: time.Now().UnixMilli(), Number: gapCount})
-			stream.task.gapCount = gapCount
+			stream.task.gapCount, stream.task.markedCount = gapCount, gapCount
 			r.queueReadFrame(stream)
 		}
 	}

@@ -78,6 +78,10 @@ func NewRecorder(options Options) *Recorder {
 	}
 	recorder.backlog = newChangeBacklog(options)
 	recorder.changeLog.flush = recorder.backlog.flush
+	recorder.readLog.lossMarker = &lossMarker{
+		fileSystem: options.FileSystem, path: options.FileSystem.PathJoin(options.Directory, readLogName),
+		getCompanies: options.GetCompanies,
+	}
 	recorder.reads.allocate()
 	return recorder
 }

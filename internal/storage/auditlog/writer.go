@@ -27,6 +27,8 @@ type writeTask struct {
 	frame       Frame
 	recordCount uint64
 	gapCount    uint64
+	// markedCount is the number of dropped records that the frame's gap reports.
+	markedCount uint64
 
 	shouldSync bool
 	done       chan error
@@ -39,6 +41,10 @@ type writer struct {
 	maxQueuedBytes int64
 	// flush, if not nil, supplies the frames instead of queueFrame. It runs at each barrier.
 	flush func(segments *Segments, shouldSync bool) error
+	// lossMarker is nil for the change log, which drops nothing.
+	lossMarker *lossMarker
+	// hasEarlierLoss holds until the gaps for an earlier process's loss are stored.
+	hasEarlierLoss atomic.Bool
 
 	tasks    chan writeTask
 	segments atomic.Pointer[Segments]
@@ -51,6 +57,8 @@ type writer struct {
 	lastError error
 	// gaps counts, by company, the lost records that no stored marker reports yet.
 	gaps map[string]uint64
+	// unmarkedCounts is gaps plus the counts of the markers on their way to the disk. It has no zero.
+	unmarkedCounts map[string]uint64
 	// queuedClassBytes and queuedStreamBytes count the frames in tasks.
 	queuedClassBytes  [recordClassCount]int64
 	queuedStreamBytes map[string]int64
@@ -72,6 +80,7 @@ func newWriter(options Options, name string, maxBytes int64) *writer {
 		tasks:          make(chan writeTask, maxQueuedTaskCount),
 		gaps:           map[string]uint64{},
 
+		unmarkedCounts:    map[string]uint64{},
 		queuedStreamBytes: map[string]int64{},
 		queuedGapCounts:   map[string]int64{},
 	}
@@ -171,8 +180,12 @@ func (w *writer) run(ctx context.Context) {
 		case task := <-w.tasks:
 			w.taskStartTime.Store(new(time.Now()))
 			err := w.runTask(&task)
-			w.taskStartTime.Store(nil)
 			w.finishTask(&task, err)
+			w.updateLossMarker()
+			w.taskStartTime.Store(nil)
+			if task.done != nil {
+				task.done <- w.getBarrierError(&task, err)
+			}
 		case <-ctx.Done():
 			if segments := w.segments.Load(); segments != nil {
 				_ = segments.Close() // The recorder has synced, and no alarm can be read any more.
@@ -185,6 +198,9 @@ func (w *writer) run(ctx context.Context) {
 func (w *writer) runTask(task *writeTask) (err error) {
 	segments := w.segments.Load()
 	if segments == nil {
+		if w.lossMarker != nil {
+			w.lossMarker.load()
+		}
 		if segments, err = w.open(); err != nil {
 			return err
 		}
@@ -208,23 +224,56 @@ func (w *writer) finishTask(task *writeTask, err error) {
 		w.lastError = err
 		w.mutex.Unlock()
 	}
-	switch {
-	case task.done != nil && err != nil && (task.shouldSync || w.segments.Load() == nil): // A fetch can use a full disk.
-		task.done <- ErrUnavailable
-	case task.done != nil:
-		task.done <- nil
-	default:
-		w.countQueuedFrame(task, -1)
-		if err != nil {
-			w.dropFrame(task)
-		}
+	if task.done != nil {
+		return
 	}
+	w.countQueuedFrame(task, -1)
+	if err != nil {
+		w.dropFrame(task)
+	} else if task.markedCount > 0 {
+		w.countUnmarkedRecords(task.company, 0, task.markedCount)
+	}
+}
+
+func (w *writer) getBarrierError(barrier *writeTask, err error) error {
+	if err != nil && (barrier.shouldSync || w.segments.Load() == nil) { // A fetch can use a full disk.
+		return ErrUnavailable
+	}
+	return nil
+}
+
+func (w *writer) countUnmarkedRecords(company string, droppedCount, markedCount uint64) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.unmarkedCounts[company] += droppedCount - markedCount; w.unmarkedCounts[company] == 0 {
+		delete(w.unmarkedCounts, company)
+	}
+}
+
+// hasUnmarkedLoss reports whether records of company may be missing without a stored gap.
+func (w *writer) hasUnmarkedLoss(company string) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.unmarkedCounts[company] > 0 || w.hasEarlierLoss.Load()
+}
+
+func (w *writer) updateLossMarker() {
+	segments := w.segments.Load()
+	if w.lossMarker == nil || segments == nil {
+		return
+	}
+	w.mutex.Lock()
+	hasUnmarkedLoss := len(w.unmarkedCounts) > 0
+	w.mutex.Unlock()
+	w.lossMarker.update(segments, hasUnmarkedLoss)
+	w.hasEarlierLoss.Store(w.lossMarker.hasEarlierLoss())
 }
 
 // dropFrame keeps the count of a gap marker in the frame, so that a later marker includes it.
 func (w *writer) dropFrame(task *writeTask) {
 	w.lostCount.Add(task.recordCount)
 	company, _ := parseStreamName(task.company)
+	w.countUnmarkedRecords(company, task.recordCount+task.gapCount, task.markedCount)
 	w.addGap(company, task.recordCount+task.gapCount)
 }
 
