@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,13 +11,18 @@ import (
 )
 
 // A restore must skip every number that the lost history may have used, and a day of that can exceed 31 bits.
-func TestVersionAfterRestoreFits32Bits(t *testing.T) {
+func TestVersionAfterRestoreMatchesNoLostVersion(t *testing.T) {
 	f := newFixture(t)
 	f.machine.genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: f.now.UnixNano()}}}
 	version := f.applyOperations(buildPut(testKey, "x")).Operations[0].Version
-	knownbugtest.ExpectFailure(t, `^"\d{16}" is not less than or equal`, func(t require.TestingT) {
-		require.LessOrEqual(t, version, uint64(math.MaxInt32))
-	})
+	require.Greater(t, version, uint64(f.now.UnixMicro()))
+	put := buildPut(testKey, "y")
+	for _, staleVersion := range []uint64{1, uint64(uint32(version))} { // The second is truncated to 32 bits.
+		put.GetPut().ExpectedVersion = &staleVersion
+		f.requireWrite(wire.Code_CODE_CONFLICT, f.owner, put)
+	}
+	put.GetPut().ExpectedVersion = &version
+	require.Equal(t, version+1, f.applyOperations(put).Operations[0].Version)
 }
 
 func TestEpochsAreBoundedByStorageQuota(t *testing.T) {

@@ -7,9 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
+func TestHandOverBesideMoreThanFaultCountStoppedVotersWaitsForOne(t *testing.T) {
 	const down, replaced, added = 2, 3, 4
 	options := DefaultOptions(4)
 	options.SpareCount = 1
@@ -25,12 +26,17 @@ func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
 	s.Kill(replaced)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.Equal(t, s.GetCommittedSequence(), s.GetStatus(added).ExecutedSequence)
-	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
-		require.True(t, s.GetStatus(0).Epoch.IsVoter(added))
-	})
+	write := s.Put(0)
+	require.NoError(t, s.RunFor(2*time.Second))
+	require.False(t, write.IsDone, "the previous list may still have a quorum")
+	s.Start(down)
+	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return write.IsDone }))
+	require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
+	require.True(t, s.GetStatus(0).Epoch.IsVoter(added))
+	requireVersion(t, s, 0, 2)
 }
 
-func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
+func TestReturningReplicaWhoseVotersHaveLeftJoinsAfterRestart(t *testing.T) {
 	const returning = 4
 	options := DefaultOptions(5)
 	options.SpareCount = 3
@@ -50,9 +56,13 @@ func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
 	s.AddMember(returning, -1)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.True(t, running.isRunning())
-	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
-		require.True(t, s.ledger.getLatestEpoch().IsVoter(returning))
-	})
+	require.True(t, s.ledger.getLatestEpoch().IsCandidate(returning), "one voter's report must not suffice")
+	requireVersion(t, s, 0, 4)
+	requireSavedPut(t, s, 0)
+	s.Kill(returning)
+	s.Start(returning) // The simulator has installed the current trust file.
+	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return s.ledger.getLatestEpoch().IsVoter(returning) }))
+	requireVersion(t, s, 0, 5)
 }
 
 // Two members have prepared the put, and the disks of the others take no record.
