@@ -17,6 +17,7 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 	if err != nil {
 		return err
 	}
+	nextCandidates := listCandidates(next)
 	if next, err = predictPromotions(next); err != nil {
 		return err
 	}
@@ -30,7 +31,9 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 		return err
 	}
 	checkList := func(earlier *membership.MemberList, lagging []int) error {
-		before, after := earlier.CountPossibleVoters(lagging, unchanged), earlier.CountPossibleVoters(lagging, next)
+		// A returning company counts toward f only once it is promoted.
+		before := earlier.CountPossibleVoters(slices.Concat(lagging, listCandidates(current.MemberList)), unchanged)
+		after := earlier.CountPossibleVoters(slices.Concat(lagging, nextCandidates), next)
 		if len(lagging) > 0 && after > before && after >= earlier.GetQuorumSize() {
 			return newLaggingVotersError(earlier, lagging)
 		}
@@ -66,13 +69,19 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 	return nil
 }
 
+func listCandidates(members *membership.MemberList) (candidates []int) {
+	for member := range members.Members {
+		if members.IsCandidate(member) {
+			candidates = append(candidates, member)
+		}
+	}
+	return candidates
+}
+
 // predictPromotions returns the list in which all candidates vote, which is members if it has none.
 func predictPromotions(members *membership.MemberList) (next *membership.MemberList, err error) {
 	next = members
-	for member := range members.Members {
-		if !members.IsCandidate(member) {
-			continue
-		}
+	for _, member := range listCandidates(members) {
 		if next, err = next.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(member)}); err != nil {
 			return nil, newInvalidError(err)
 		}

@@ -158,6 +158,25 @@ func TestM9RemovalCountsPendingCandidates(t *testing.T) {
 	}
 }
 
+func TestM9RemovalCountsReturningCandidateAsRemoved(t *testing.T) {
+	c := startCluster(t, endtoend.Options{})
+	c.stopCompanies(6)
+	c.addNewCompany()
+	c.addNewCompany()
+	approve := func(arguments ...string) {
+		for _, member := range []int{1, 2, 3, 4, 5, 7} {
+			c.RequireCommand(member, arguments...)
+		}
+	}
+	approve("member", "remove", "org1")
+	c.stopCompanies(0)
+	approve("member", "add", c.getPath(0, provisioning.DescriptionFile))
+
+	// org1, org2, org7 and two Byzantine members would be five of the first seven.
+	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org2"), "[org7]")
+	c.RequireCommand(2, "member", "remove", "org1")
+}
+
 func TestM9RemovalBesideCandidateCountsStoppedVoters(t *testing.T) {
 	c := startCluster(t, endtoend.Options{})
 	c.addNewCompany()
