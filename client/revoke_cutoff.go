@@ -21,13 +21,15 @@ func (s *Session) RevokeWorkloadsIssuedBefore(ctx context.Context, cutoff time.T
 }
 
 // RevokeOperatorsIssuedBefore is RevokeWorkloadsIssuedBefore for the operators that a root has created before cutoff.
-// It returns ErrDenied if cutoff covers the session's own certificate.
+// It returns ErrDenied if cutoff covers the session's own certificate, or under protocol version 2 if an issuer has
+// renewed that.
 func (s *Session) RevokeOperatorsIssuedBefore(ctx context.Context, cutoff time.Time) (WriteResult, error) {
 	// The cluster compares the NotBefore of an operator's first certificate, which a root has backdated.
 	beforeS := max(1, roundUpToSeconds(cutoff.Add(-restore.RootBackdating)))
 	result, err := s.writeCutoff(ctx, "operators", cutoff, &wire.Revoke{OperatorsBeforeS: beforeS})
 	if errors.Is(err, ErrDenied) {
-		err = fmt.Errorf("%w; use an operator that `heptad company create-operator` has created after that time", err)
+		err = fmt.Errorf("%w; use an operator that `heptad company create-operator` has created after that time, "+
+			"and that was not renewed", err)
 	}
 	return result, err
 }

@@ -106,7 +106,9 @@ func (e *executor) revokeID(id string) wire.Code {
 func (e *executor) revokeIssuedBefore(role pki.Role, beforeS int64) wire.Code {
 	// Log time can be twice the allowed skew behind the signer's clock (O8).
 	latestS := (e.head.TimeNs+2*e.parameters.MaxClockSkewNs)/int64(time.Second) + 1
-	coversSigner := role == pki.RoleOperator && e.signer.FirstIssuedUnix < beforeS
+	// The thief of a CA chooses the first issuance of what it signs. Such a chain has a third fingerprint, the CA's.
+	isIssuanceUnproven := len(e.signer.Fingerprints) > 2 && e.rules.Has(rules.RootSignedCutoffs)
+	coversSigner := role == pki.RoleOperator && (e.signer.FirstIssuedUnix < beforeS || isIssuanceUnproven)
 	switch {
 	case beforeS <= 0 || beforeS > latestS:
 		return wire.Code_CODE_INVALID

@@ -22,6 +22,8 @@ Those of any member that it has asked for a block now do (`TestO9FetchFromAnothe
 **Tests.** `TestO9FetchOnSharedLinkReplacesNoPrimary` and `TestO9LateResponseEndsFurtherFetches`.
 `TestV4ReportedSlowDiskExtendsDeadlineOnlyForBlockThatAllAccept` keeps its 8 s for a cluster in which a member suspects the primary. Without one, the delay is now 23 s, which a new test states.
 
+**Cost.** While no member suspects the primary and one reports a slow disk, a block that lacks votes leads to a view change after about 23 s instead of 8.
+
 **Open.** Near the minimum rate, two copies need over 10 s, a third is requested, and the transfer outlasts its 20 s. At 110 KiB/s, that still happened in 3 of 15 seeds, and a later one needed over a minute.
 Waiting 20 s before a further request would give each Byzantine source twice as long.
 

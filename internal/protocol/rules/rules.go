@@ -170,6 +170,8 @@ const (
 	RemovedOwnerHolds = Feature(Revision4)
 	// HeldRevocations: the list of workloads and an epoch's limits on interim keys follow a restore's admission.
 	HeldRevocations = Feature(Revision4)
+	// RootSignedCutoffs: only an operator that the root has signed itself sets a cutoff of operators.
+	RootSignedCutoffs = Feature(Revision4)
 )
 
 // Has reports whether the revision includes feature.

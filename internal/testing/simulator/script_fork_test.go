@@ -155,3 +155,34 @@ func TestC9ContradictedCheckpointIsForkOnlyIfAllWhoContradictItStateLaterList(t 
 			"C9 violated: later_list_count=%d", laterListCount)
 	}
 }
+
+// The lagging member needs three of its six voters, of which two are removed and a third has stopped.
+func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
+	putAfterRemovals := func(hasCurrentTrustFile bool) *Write {
+		const lagging = 1
+		s := startCluster(t, 6)
+		s.Kill(lagging)
+		s.RemoveMember(5)
+		waitForVoters(t, s, 0, 1, 2, 3, 4)
+		s.RemoveMember(4)
+		waitForVoters(t, s, 0, 1, 2, 3)
+		requireSavedPut(t, s, 0)
+		require.NoError(t, s.RunFor(2*time.Second))
+		for _, member := range []int{5, 4, 2} {
+			s.Kill(member)
+		}
+		if hasCurrentTrustFile {
+			s.installTrustFile(s.companies[lagging].machine, s.ledger.getLatestEpoch().MemberList)
+		}
+		s.Start(lagging)
+		write := s.PutFromIdleClient(1)
+		s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
+		require.NoError(t, s.GetError())
+		return write
+	}
+	require.True(t, putAfterRemovals(true).IsDone)
+	write := putAfterRemovals(false)
+	knownbugtest.ExpectFailure(t, `three of four voters saved no put`, func(t require.TestingT) {
+		require.True(t, write.IsDone, "three of four voters saved no put")
+	})
+}

@@ -58,7 +58,9 @@ func TestO9FetchFromAnotherBackupReplacesNoPrimary(t *testing.T) {
 // Two copies need over 10 s, so the backup asks for a third.
 func TestO9LateResponseAtMinimumRateReplacesNoPrimary(t *testing.T) {
 	s, _ := putThroughSlowBackup(t, 130<<10, 250*time.Millisecond)
-	knownbugtest.ExpectFailure(t, `^Should be zero`, func(t require.TestingT) { require.Zero(t, s.GetStatus(1).View) })
+	knownbugtest.ExpectFailure(t, `^Should be zero, but was [12]$`, func(t require.TestingT) {
+		require.Zero(t, s.GetStatus(1).View)
+	})
 }
 
 // A large message that took long to verify counts as a transfer for up to a second after its arrival.
