@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -77,8 +76,5 @@ func TestHopelessBacklogIsRefusedWhileEveryFrameExpires(t *testing.T) {
 	f.callerTimeout = callerTimeout
 	f.delayReplies(3 * time.Second)
 	reads := f.startRepeatedly(600, 10*time.Millisecond, f.startDefaultGet)
-	admittedCount := len(listAdmitted(t, reads))
-	knownbugtest.ExpectFailure(t, `^"600" is not less than "600"`, func(t require.TestingT) {
-		require.Less(t, admittedCount, len(reads))
-	})
+	require.Less(t, len(listAdmitted(t, reads)), len(reads))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,6 +21,8 @@ const (
 	// overloadSampleCount samples. A sample ends with a frame, and takes at least loadSampleInterval.
 	overloadSampleCount = 3
 	loadSampleInterval  = 200 * time.Millisecond
+	// Two frames have ended far apart if the distance exceeds the later one's duration divided by endDistanceDivisor.
+	endDistanceDivisor = 4
 	// A deferred request is refused once it has used its caller's timeout divided by deferralTimeoutDivisor.
 	deferralTimeoutDivisor = 3
 	// After an overload with refusals, deferred requests wait for resumeDelayFactor times each queueing delay, up to
@@ -76,8 +79,8 @@ func (l *laneLoad) recordFrame(now time.Time, operationCount int) {
 	*l = next
 }
 
-// answerTime estimates how long a lane's next frame takes. An outage delays all frames in flight, but none that is sent
-// after it. So the estimate is the shorter of two frames that did not overlap.
+// answerTime estimates how long a lane's next frame takes. An outage delays all frames in flight, which then end
+// together. So the estimate is the shorter of two frames whose ends are far apart.
 type answerTime struct {
 	expectedDuration time.Duration
 	// These describe the later of the two.
@@ -86,8 +89,26 @@ type answerTime struct {
 }
 
 func (a *answerTime) recordFrame(sendTime, now time.Time) {
-	if duration := now.Sub(sendTime); !sendTime.Before(a.lastEndTime) {
+	if duration := now.Sub(sendTime); now.Sub(a.lastEndTime) >= duration/endDistanceDivisor {
 		*a = answerTime{expectedDuration: min(duration, a.lastDuration), lastDuration: duration, lastEndTime: now}
+	}
+}
+
+// expiredFrame is a lane's latest frame that expired without a quorum. Its replies count only for answerTime.
+type expiredFrame struct {
+	requestID uint64
+	sendTime  time.Time
+	replied   quorum.MemberSet
+}
+
+// recordLateAnswer takes an answer to a request that is forgotten.
+func (h *Host) recordLateAnswer(member int, requestID uint64) {
+	for _, current := range h.lanes[:commands] {
+		if expired := &current.expired; expired.requestID == requestID && !h.hasQuorum(expired.replied) {
+			if expired.replied.Add(member); h.hasQuorum(expired.replied) {
+				current.answerTime.recordFrame(expired.sendTime, h.now)
+			}
+		}
 	}
 }
 
@@ -149,7 +170,7 @@ func (h *Host) isServing(current *lane) bool {
 
 // cannotMeetDeadline reports a request of a backlog whose answer would come too late, and so only delay others.
 func (h *Host) cannotMeetDeadline(o *Operation) bool {
-	requiredTime := min(o.lane.answerTime.expectedDuration, h.now.Sub(o.startTime)/deferralTimeoutDivisor)
+	requiredTime := min(o.lane.answerTime.expectedDuration, h.now.Sub(o.startTime))
 	isShortOfTime := !o.CallerDeadline.IsZero() && o.CallerDeadline.Sub(h.now) < requiredTime
 	return isShortOfTime && h.isServing(o.lane) && o.hasMissedFrame()
 }

@@ -117,6 +117,7 @@ type lane struct {
 	// frameDuration is that of the last frame that was answered, or that expired while it lacked an answer.
 	frameDuration time.Duration
 	answerTime    answerTime
+	expired       expiredFrame
 
 	// retries wait for the budget. While isBlocked, so does the whole lane.
 	retries   []*Operation
@@ -236,16 +237,24 @@ func (h *Host) isFrameDue(current *lane) bool {
 	if current.frameCount < minSpacedFrameCount { // No further read is likely to join this frame.
 		return true
 	}
-	queueDelay := max(0, h.selectors[smallReads].GetMedianLatency()-h.roundTrip)
+	return h.isDue(current.sendTime.Add(max(frameSpacing, queueSpacingFactor*h.estimateQueueDelay())))
+}
+
+// estimateQueueDelay returns the median member's recent latency for small reads beyond the quorum's round trip.
+func (h *Host) estimateQueueDelay() time.Duration {
+	queueDelay := h.selectors[smallReads].GetMedianLatency() - h.roundTrip
 	if queueDelay > 0 { // A stall that has ended is no queue.
 		queueDelay = min(queueDelay, h.selectors[smallReads].ComputeMedianSample()-h.roundTrip)
 	}
-	return h.isDue(current.sendTime.Add(max(frameSpacing, queueSpacingFactor*queueDelay)))
+	return max(0, queueDelay)
 }
 
 // canSendFrame also requires that a frame of key checks or writes holds its share of the lane's operations. Frames tend
 // to complete together, and the next few operations would otherwise each take a frame and leave all later ones to wait.
 func (h *Host) canSendFrame(current *lane) bool {
+	if current.frameCount > 0 && current.kind != commands && h.isQuorumBacklogged(h.getUsableMembers()) {
+		return false
+	}
 	window := h.getWindow(current)
 	hasShare := current.kind < keyChecks || current.queuedCount*window >= current.outstandingCount || current.queuedCount >= wire.MaxFrameLength
 	return current.frameCount == 0 || current.frameCount < window && hasShare

@@ -58,8 +58,16 @@ type Connection struct {
 	Members *membership.MemberList
 	// RoundTrip is that of the first flight of the handshake.
 	RoundTrip, HandshakeDuration time.Duration
-	// HasBacklog, if set, reports that earlier messages are known not to have reached the replica yet.
-	HasBacklog func(now time.Time) bool
+	// Flow may be nil.
+	Flow Flow
+}
+
+// Flow reports messages that have not reached the replica yet.
+type Flow interface {
+	// HasUnsentBytes reports messages that wait in the host.
+	HasUnsentBytes() bool
+	// IsEchoLate reports a sent record whose arrival the replica has not confirmed in time.
+	IsEchoLate(now time.Time) bool
 }
 
 // replyHandler waits for the reply to one request. It gets either a message or an error.
@@ -83,6 +91,7 @@ type connection struct {
 	// statement is the latest member list to which the replica has sent the steps (R7).
 	statement             quorum.MemberListStatement
 	silenceTime, pingTime time.Time // Zero after any message.
+	isPingSent            bool      // Since pingTime.
 	// progressTime is when a part of a long message last arrived at either end.
 	progressTime time.Time
 }
@@ -122,16 +131,28 @@ func (h *Host) maintainLinks() {
 		case !l.isActive && h.isDue(l.redialTime):
 			h.startDial(l)
 		case l.conn == nil || l.conn.silenceTime.IsZero():
-		case l.conn.pingTime.IsZero():
-			if h.isDue(l.conn.silenceTime.Add(pingDelay)) {
-				l.conn.pingTime = h.now
-				h.scheduleDeadline(h.now.Add(pingTimeout + l.conn.HandshakeDuration))
-				h.sendMessage(l, &wire.ClientMessage{RequestId: pingRequestID, Body: &wire.ClientMessage_Ping{Ping: true}})
-			}
-		case h.isDue(l.conn.pingTime.Add(pingTimeout + l.conn.HandshakeDuration)):
-			h.closeLink(l, errUnresponsive)
-			h.scheduleDeadline(h.now) // Its frames have changed.
+		default:
+			h.checkSilentLink(l)
 		}
+	}
+}
+
+// checkSilentLink starts the ping timeout at once, but sends the ping only when it would not wait behind a backlog.
+func (h *Host) checkSilentLink(l *link) {
+	conn := l.conn
+	if conn.pingTime.IsZero() {
+		if !h.isDue(conn.silenceTime.Add(pingDelay)) {
+			return
+		}
+		conn.pingTime, conn.isPingSent = h.now, false
+	}
+	if !conn.isPingSent && h.findBackloggedMembers(1<<l.member) == 0 {
+		conn.pingTime, conn.isPingSent = h.now, true
+		h.sendMessage(l, &wire.ClientMessage{RequestId: pingRequestID, Body: &wire.ClientMessage_Ping{Ping: true}})
+	}
+	if h.isDue(conn.pingTime.Add(pingTimeout + conn.HandshakeDuration)) {
+		h.closeLink(l, errUnresponsive)
+		h.scheduleDeadline(h.now) // Its frames have changed.
 	}
 }
 

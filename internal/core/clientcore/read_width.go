@@ -47,7 +47,8 @@ func (h *Host) selectFirstMembers(frame *readFrame, order []int) (askedCount int
 		askedCount++
 	}
 	if askedCount < len(order) {
-		frame.wideningTime = h.now.Add(roundTrip + wideningMargin)
+		// Further requests would lengthen a queue that delays all members, and so make the next frame late too.
+		frame.wideningTime = h.now.Add(roundTrip + wideningMargin + queueSpacingFactor*h.estimateQueueDelay())
 		for _, member := range order[:askedCount] {
 			frame.firstMembers.Add(member)
 		}

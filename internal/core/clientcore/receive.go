@@ -104,6 +104,9 @@ func (h *Host) handleReply(l *link, message *wire.ReplicaMessage) {
 	}
 	handler := l.conn.pending[message.RequestId]
 	if handler == nil {
+		if message.RequestId&readFlag != 0 && message.GetReadReply() != nil {
+			h.recordLateAnswer(l.member, message.RequestId)
+		}
 		return
 	}
 	delete(l.conn.pending, message.RequestId)

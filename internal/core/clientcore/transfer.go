@@ -67,6 +67,8 @@ func (h *Host) findSenders(frame *readFrame) quorum.MemberSet {
 func (h *Host) awaitsTransfer(frame *readFrame) bool {
 	read, awaited, age := frame.findOpenRead(), frame.getAwaitedMembers(), h.now.Sub(frame.sendTime)
 	switch {
+	case frame.isInWindow && read != nil && age < maxTransferDuration && h.isQuorumBacklogged(awaited):
+		return true
 	case h.findSenders(frame) == 0:
 		return false
 	case !frame.isInWindow: // It holds up nothing, and its answer may still come first.
@@ -121,11 +123,28 @@ func (h *Host) findMembersInTransit(attempts []*writeAttempt) quorum.MemberSet {
 	for _, attempt := range attempts {
 		pending |= attempt.pending
 	}
-	inTransit := h.findTransferringMembers(pending, progressLifetime)
+	inTransit := h.findTransferringMembers(pending, progressLifetime) | h.findBackloggedMembers(pending)
 	for member := range (pending & h.connected).All() {
-		if hasBacklog := h.links[member].conn.HasBacklog; hasBacklog != nil && hasBacklog(h.now) {
+		if flow := h.links[member].conn.Flow; flow != nil && flow.HasUnsentBytes() {
 			inTransit.Add(member)
 		}
 	}
 	return inTransit
+}
+
+// findBackloggedMembers returns the candidates that earlier messages have not reached in time.
+func (h *Host) findBackloggedMembers(candidates quorum.MemberSet) (backlogged quorum.MemberSet) {
+	for member := range (candidates & h.connected).All() {
+		if flow := h.links[member].conn.Flow; flow != nil && flow.IsEchoLate(h.now) {
+			backlogged.Add(member)
+		}
+	}
+	return backlogged
+}
+
+// isQuorumBacklogged reports that every quorum includes a backlogged one of candidates. A channel delivers in order and
+// loses nothing, so a further request would only lengthen the queue in which the earlier ones wait.
+func (h *Host) isQuorumBacklogged(candidates quorum.MemberSet) bool {
+	backlogged := h.findBackloggedMembers(candidates)
+	return backlogged != 0 && !h.hasQuorum(h.getUsableMembers()&^backlogged)
 }

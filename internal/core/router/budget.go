@@ -32,6 +32,11 @@ func (c *memberChannel) isBudgetSpent() bool { return c.router.now.Before(c.getB
 // hasBudget schedules the time at which it will return true.
 func (c *memberChannel) hasBudget() bool { return c.router.isDue(c.getBudgetTime()) }
 
+// getProbeBudgetTime reserves half of the budget for attachments, dials and handshakes.
+func (c *memberChannel) getProbeBudgetTime() time.Time {
+	return c.getBudgetTime().Add(maxRepairDebt / 2)
+}
+
 // chargeCost adds nothing to a spent budget, so that a channel never waits for more than one cost.
 func (c *memberChannel) chargeCost(cost time.Duration) {
 	if !c.isBudgetSpent() {

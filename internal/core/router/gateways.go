@@ -55,6 +55,8 @@ type gateway struct {
 	// transferTime is when a part of a long message last arrived or was sent.
 	transferTime time.Time
 	silenceState
+	// wasSilent lasts from the end of a silent connection until a later one delivers a replica's packet.
+	wasSilent bool
 
 	dialTime, redialTime time.Time
 	// failureCount counts the consecutive connections that failed or were short, the last with err.
@@ -168,6 +170,7 @@ func (r *Router) HandlePacket(now time.Time, dial *Dial, packet channel.Packet) 
 	case packet.Kind > channel.ClosePacket:
 		return fmt.Errorf("%w: kind=%d with %d bytes from a gateway", channel.ErrInvalidPacket, packet.Kind, len(packet.Body))
 	case packet.GetMember() < len(r.channels):
+		g.wasSilent = false
 		r.channels[packet.GetMember()].handlePacket(g, packet)
 	}
 	return nil

@@ -146,7 +146,7 @@ func (r *Router) EndHandshake(now time.Time, handshake *Handshake, exporter chan
 	r.orderGateways()
 	connection := clientcore.Connection{
 		Sender: sender{channel: c, stream: c.stream}, Exporter: exporter, Members: c.dial.Members,
-		RoundTrip: handshake.roundTrip, HandshakeDuration: now.Sub(handshake.startTime), HasBacklog: c.hasBacklog,
+		RoundTrip: handshake.roundTrip, HandshakeDuration: now.Sub(handshake.startTime), Flow: c,
 	}
 	if err := r.host.HandleConnected(now, c.member, connection); err != nil {
 		c.fail(err)

@@ -43,7 +43,13 @@ func (c *memberChannel) forgetProbes() {
 	}
 }
 
-func (p *path) getNextProbeTime() time.Time { return p.probeTime.Add(p.probeInterval) }
+// getNextProbeTime waits longest behind an unanswered probe, which is more likely queued than lost.
+func (p *path) getNextProbeTime() time.Time {
+	if p.probeNumber != 0 {
+		return p.probeTime.Add(max(p.probeInterval, maxProbeInterval))
+	}
+	return p.probeTime.Add(p.probeInterval)
+}
 
 func (c *memberChannel) sendProbe(p *path) {
 	r := c.router
@@ -73,7 +79,7 @@ func (c *memberChannel) compareGateways(isLate bool) {
 		if p.gateway.failureCount == 0 || c.hasBudget() { // The search bounds the first dials.
 			r.connectGateway(p.gateway)
 		}
-		if p == c.current || !p.gateway.canReach(c.member) {
+		if !p.gateway.canReach(c.member) || p == c.current && !(isLate && c.shouldProbeOwnRoute()) {
 			continue
 		}
 		if p.refusedProbeCount > maxRefusedProbeCount || (p.refusedProbeCount == maxRefusedProbeCount && c.stream.HasSession()) {
@@ -87,17 +93,40 @@ func (c *memberChannel) compareGateways(isLate bool) {
 		}
 		reachable = append(reachable, p)
 	}
-	// The paths take turns once the budget is spent.
-	slices.SortStableFunc(reachable, func(a, b *path) int { return a.probeTime.Compare(b.probeTime) })
+	slices.SortStableFunc(reachable, func(a, b *path) int { return a.getTurnTime().Compare(b.getTurnTime()) })
 	for _, p := range reachable {
 		c.sendProbeIfDue(p)
 	}
 }
 
+// shouldProbeOwnRoute reports a channel without another gateway. A probe that overtakes the awaited echo shows that its
+// gateway has lost a packet, and the channel is then attached there again. Probes also overtake long messages.
+func (c *memberChannel) shouldProbeOwnRoute() bool {
+	r := c.router
+	hasAlternative := slices.ContainsFunc(r.gateways, func(g *gateway) bool {
+		return g.canReach(c.member) && !c.isRoutedThrough(g)
+	})
+	return !hasAlternative && !c.isTransferring() && r.isDue(c.awaited.sendTime.Add(progressTimeout))
+}
+
+// getTurnTime orders the paths whose last probe was late behind the others. They take turns once the budget is spent.
+func (p *path) getTurnTime() time.Time {
+	if p.hasFreeProbe {
+		return time.Time{}
+	}
+	return p.probeTime
+}
+
+// sendProbeIfDue spaces a channel's probes, because a burst through all gateways would make further echoes late.
 func (c *memberChannel) sendProbeIfDue(p *path) {
-	if c.router.isDue(p.getNextProbeTime()) && (p.hasFreeProbe || c.router.hasRunningTransfer() || c.hasBudget()) {
+	r := c.router
+	if !r.isDue(getLaterTime(p.getNextProbeTime(), c.nextProbeTime)) {
+		return
+	}
+	if p.hasFreeProbe || r.hasRunningTransfer() || r.isDue(c.getProbeBudgetTime()) {
+		c.nextProbeTime = r.now.Add(fastSearchInterval)
 		c.sendProbe(p)
-		c.router.scheduleDeadline(p.getNextProbeTime())
+		r.scheduleDeadline(p.getNextProbeTime())
 	}
 }
 
@@ -140,11 +169,14 @@ func (c *memberChannel) failOver(p *path) {
 		c.extraTransferDelay += maxTransferDelay
 	}
 	r.penalizePath(c.current)
-	if c.attachRoute(p); r.hostCount > 0 {
-		return
+	if c.attachRoute(p); r.hostCount == 0 {
+		c.endProbeBackoff()
 	}
-	for _, other := range c.paths {
-		other.probeInterval = 0
+}
+
+func (c *memberChannel) endProbeBackoff() {
+	for _, p := range c.paths {
+		p.probeInterval = 0
 	}
 }
 
@@ -153,7 +185,7 @@ func (c *memberChannel) handleProbeReply(p *path, echo uint64) {
 	if echo != p.probeNumber || p.address == 0 {
 		return
 	}
-	if p.sampledDial == nil {
+	if p.sampledDial == nil && p != c.current {
 		c.sampledCount++
 	}
 	roundTrip := max(1, r.now.Sub(p.probeTime))
@@ -207,15 +239,24 @@ func (r *Router) sampleHomeGateways() {
 				r.connectGateway(g)
 			}
 		}
-		for _, g := range r.gateways {
-			if !g.canReach(c.member) || c.isRoutedThrough(g) {
-				continue
-			}
-			p := c.getPath(g)
-			isAllowed := !r.now.Before(p.getNextProbeTime()) && !c.isBudgetSpent()
-			if isAllowed && (p.sampledDial != g.dial || c.shouldReturnTo(p)) {
-				c.sendProbe(p)
-			}
+		if p := c.findPathToSample(); p != nil && !r.now.Before(c.getProbeBudgetTime()) {
+			c.sendProbe(p)
 		}
 	}
+}
+
+// findPathToSample returns the path that has waited longest for a due sample, or nil.
+func (c *memberChannel) findPathToSample() (oldest *path) {
+	for _, g := range c.router.gateways {
+		isNeeded := c.router.isInUse(g) || c.router.now.Sub(g.useTime) < sampleInterval
+		if !isNeeded || !g.canReach(c.member) || c.isRoutedThrough(g) {
+			continue
+		}
+		p := c.getPath(g)
+		isDue := !c.router.now.Before(p.getNextProbeTime()) && (p.sampledDial != g.dial || c.shouldReturnTo(p))
+		if isDue && (oldest == nil || p.probeTime.Before(oldest.probeTime)) {
+			oldest = p
+		}
+	}
+	return oldest
 }

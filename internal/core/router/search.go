@@ -172,6 +172,12 @@ func (r *Router) listHomeGateways() []*gateway {
 	return r.order[:min(max(r.config.GatewayCount, 1), minSearchWidth)]
 }
 
+// isInUse reports a home gateway, or one that carries a channel.
+func (r *Router) isInUse(g *gateway) bool {
+	return slices.Contains(r.listHomeGateways(), g) ||
+		slices.ContainsFunc(r.channels, func(c *memberChannel) bool { return c.isRoutedThrough(g) })
+}
+
 func (r *Router) closeUnusedGateways() {
 	for _, g := range r.gateways {
 		mayBeQueued := g.dial != nil && g.sink == nil && g.dial.IsNewHost
@@ -179,11 +185,7 @@ func (r *Router) closeUnusedGateways() {
 			r.closeGateway(g, errUnused)
 			r.scheduleDeadline(r.now)
 		}
-		if g.sink == nil || slices.Contains(r.listHomeGateways(), g) {
-			continue
-		}
-		isUsed := slices.ContainsFunc(r.channels, func(c *memberChannel) bool { return c.isRoutedThrough(g) })
-		if !isUsed && r.isDue(g.useTime.Add(unusedTimeout)) {
+		if g.sink != nil && !r.isInUse(g) && r.isDue(g.useTime.Add(unusedTimeout)) {
 			r.closeGateway(g, errUnused)
 			g.failureCount = 0
 		}

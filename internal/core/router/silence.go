@@ -31,6 +31,14 @@ func (g *gateway) awaitReply(now time.Time) {
 	}
 }
 
+// getPingTimeout doubles if a new connection has not helped, because the gateway's own queue is then the likely cause.
+func (g *gateway) getPingTimeout() time.Duration {
+	if g.wasSilent {
+		return 2 * pingTimeout
+	}
+	return pingTimeout
+}
+
 // HandleGatewayProgress reports bytes of a batch that is not complete yet. It has no effects.
 func (r *Router) HandleGatewayProgress(dial *Dial) {
 	if g := r.gateways[dial.Index]; g.dial == dial {
@@ -47,13 +55,25 @@ func (r *Router) closeSilentGateways() {
 		}
 		if g.closeTime.IsZero() {
 			g.getSink().QueuePacket(channel.Packet{Kind: channel.ClosePacket, Address: channel.PingAddress})
-			g.closeTime = r.now.Add(pingTimeout + r.drawFleetDelay(searchDelayPerHost))
+			g.closeTime = r.now.Add(g.getPingTimeout() + r.drawFleetDelay(searchDelayPerHost))
 		}
 		// Long messages on other connections may be taking all of the host's link.
 		transferDelay := min(max(0, r.progressTime.Add(pingDelay+pingTimeout).Sub(g.closeTime)), maxTransferDelay)
 		if r.isDue(g.closeTime.Add(transferDelay)) {
-			r.HandleGatewayEnded(r.now, g.dial, errSilent)
+			r.replaceConnection(g)
 			r.scheduleDeadline(r.now) // The next TakeEffects moves its channels.
 		}
 	}
+}
+
+// replaceConnection keeps g's channels for its next connection. Their probes have found no better gateway, and in an
+// overload they would otherwise spread over distant ones.
+func (r *Router) replaceConnection(g *gateway) {
+	for _, c := range r.channels {
+		if c.isRoutedThrough(g) {
+			c.current.address, c.current.isTried, c.current = 0, false, nil
+		}
+	}
+	r.closeGateway(g, errSilent)
+	g.failureCount, g.wasSilent = 0, true
 }

@@ -141,12 +141,14 @@ func (c *memberChannel) findSharedProgressTime() time.Time {
 	return progressTime
 }
 
-func (c *memberChannel) hasBacklog(now time.Time) bool {
-	return c.state == open && (c.isEchoLate(now) || c.stream.GetUnsentBytes() > 0)
+// HasUnsentBytes implements clientcore.Flow.
+func (c *memberChannel) HasUnsentBytes() bool {
+	return c.state == open && c.stream.GetUnsentBytes() > 0
 }
 
-func (c *memberChannel) isEchoLate(now time.Time) bool {
-	return c.awaited.number != 0 && now.Sub(c.awaited.sendTime) > c.roundTrip+lateMargin
+// IsEchoLate implements clientcore.Flow.
+func (c *memberChannel) IsEchoLate(now time.Time) bool {
+	return c.state == open && c.awaited.number != 0 && now.Sub(c.awaited.sendTime) > c.roundTrip+lateMargin
 }
 
 func (c *memberChannel) isSendingLongMessage() bool {
@@ -165,7 +167,7 @@ func (r *Router) reportTransfers() {
 	for _, c := range r.channels {
 		switch {
 		case c.state != open:
-		case isLinkBusy && (c.isTransferring() || c.isEchoLate(r.now)):
+		case isLinkBusy && (c.isTransferring() || c.IsEchoLate(r.now)):
 			r.host.HandleProgress(r.now, c.member)
 		case isLinkBusy || c.mayBeQueued():
 			r.host.RestartPingTimeout(r.now, c.member)
@@ -177,14 +179,7 @@ func (r *Router) reportTransfers() {
 // behind its handshake and copies of the requests. Only a short call gains from an early error.
 func (c *memberChannel) mayBeQueued() bool {
 	r := c.router
-	if r.now.Sub(c.silenceTime) >= maxEchoDelay {
-		return false
-	}
-	// Without another gateway, no probe can show that a packet was lost.
-	hasAlternative := slices.ContainsFunc(r.gateways, func(g *gateway) bool {
-		return g.canReach(c.member) && !c.isRoutedThrough(g)
-	})
-	return c.isTransferring() || hasAlternative && !r.host.HasCall(c.member)
+	return r.now.Sub(c.silenceTime) < maxEchoDelay && (c.isTransferring() || !r.host.HasCall(c.member))
 }
 
 // hasRunningTransfer reports an incomplete long message of which a part has arrived recently.

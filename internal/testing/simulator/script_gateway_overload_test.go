@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func tamperWithAllGateways(s *Simulation, tamper tamperFunc) {
@@ -17,16 +16,35 @@ func tamperWithAllGateways(s *Simulation, tamper tamperFunc) {
 	}
 }
 
-func TestShortOverloadCausesNoDial(t *testing.T) {
+// Until its first reply, a host cannot tell an overload from gateways that drop every packet, so it dials f+1 others.
+func TestShortOverloadLeavesNoConnectionOrHandshake(t *testing.T) {
 	s := startGatewayCluster(t, buildGatewayOptions())
-	s.clients[0].router.dialCount = 0
+	sender := s.clients[0]
+	sender.router.dialCount = 0
 	tamperWithAllGateways(s, buildDelay(450*time.Millisecond, 450*time.Millisecond))
 	read := s.Get(0)
 	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return read.Result != nil }))
-	require.LessOrEqual(t, s.clients[0].router.dialCount, 3)
-	knownbugtest.ExpectFailure(t, `^Should be zero, but was [1-3]$`, func(t require.TestingT) {
-		require.Zero(t, s.clients[0].router.dialCount)
-	})
+	require.LessOrEqual(t, sender.router.dialCount, 3)
+	tamperWithAllGateways(s, nil)
+	require.NoError(t, s.RunFor(31*time.Second))
+	for _, target := range s.machines {
+		require.Zero(t, target.gateway.running.core.GetStatistics().HostCount, target.name)
+	}
+	require.LessOrEqual(t, sender.router.dialCount, 3)
+	require.Zero(t, sender.router.GetStatistics().FailoverCount)
+	require.EqualValues(t, 7, getHandshakeCount(sender))
+}
+
+func TestHostWithOneGatewayKeepsItsSlowChannels(t *testing.T) {
+	options := buildGatewayOptions()
+	options.Gateways.SeparateCount = 1
+	s := startGatewayCluster(t, options)
+	s.clients[0].hasOnlySeparateGateways = true
+	tamperWithAllGateways(s, (&requestQueue{packetTime: time.Millisecond, freeTime: s.now + 10*time.Second}).queuePacket)
+	read := s.Get(0)
+	require.NoError(t, s.RunUntil(11*time.Second, func() bool { return read.Result != nil }))
+	require.EqualValues(t, 7, getHandshakeCount(s.clients[0]))
+	require.Zero(t, s.channelCounters.AttachmentCount.Load())
 }
 
 func TestOnlyGatewayThatLosesPacketDelaysReadBriefly(t *testing.T) {
@@ -58,13 +76,15 @@ func TestLastingOverloadCausesBoundedRepairs(t *testing.T) {
 
 // requestQueue is one server for all packets from hosts to replicas. A handshake's packet costs as much as ten others.
 type requestQueue struct {
+	// holdsPings includes the pings that gateways answer themselves.
+	holdsPings  bool
 	packetCount int
 	// packetTime is the service time, and freeTime when the last queued packet has been served.
 	packetTime, freeTime time.Duration
 }
 
 func (q *requestQueue) queuePacket(c *hostConnection, packet channel.Packet, to direction) bool {
-	if to == toHost || packet.Address == channel.PingAddress {
+	if to == toHost || packet.Address == channel.PingAddress && !q.holdsPings {
 		return true
 	}
 	now := c.simulation.now
@@ -78,7 +98,8 @@ func (q *requestQueue) queuePacket(c *hostConnection, packet channel.Packet, to 
 
 // measureRecovery stalls a queue that four hosts use to loadPercent. It returns when the last late read ended, from the
 // end of the stall. A read that is still waiting after 30 s counts as ending then.
-func measureRecovery(t *testing.T, extraHostCount, loadPercent int, stallDuration time.Duration) time.Duration {
+func measureRecovery(t *testing.T, queue *requestQueue, extraHostCount, loadPercent int, stallDuration time.Duration,
+) time.Duration {
 	const readInterval, maxLatency = 250 * time.Millisecond, 500 * time.Millisecond
 	options := buildGatewayOptions()
 	options.Gateways.ExtraHostCount = extraHostCount
@@ -101,7 +122,6 @@ func measureRecovery(t *testing.T, extraHostCount, loadPercent int, stallDuratio
 		s.scheduleAfter(maxLatency, checkRead)
 	})
 	require.NoError(t, s.RunFor(4*time.Second))
-	queue := &requestQueue{}
 	tamperWithAllGateways(s, queue.queuePacket)
 	require.NoError(t, s.RunFor(time.Second))
 	queue.packetTime = time.Second * time.Duration(loadPercent) / time.Duration(100*queue.packetCount)
@@ -113,21 +133,30 @@ func measureRecovery(t *testing.T, extraHostCount, loadPercent int, stallDuratio
 }
 
 func TestOverloadEndsAfterItsCause(t *testing.T) {
+	runForBothFleetSizes(t, func(t *testing.T, extraHostCount int) {
+		require.Less(t, measureRecovery(t, &requestQueue{}, extraHostCount, 30, 10*time.Second), 10*time.Second)
+	})
+}
+
+func runForBothFleetSizes(t *testing.T, test func(t *testing.T, extraHostCount int)) {
 	for _, extraHostCount := range []int{0, 600} {
 		t.Run(fmt.Sprint(extraHostCount), func(t *testing.T) {
 			t.Parallel()
-			require.Less(t, measureRecovery(t, extraHostCount, 30, 10*time.Second), 10*time.Second)
+			test(t, extraHostCount)
 		})
 	}
 }
 
-// The requests of the stall alone would take 3 s.
 func TestOverloadOfBusyServersEndsWithinSeconds(t *testing.T) {
-	t.Parallel()
-	recoveryTime := measureRecovery(t, 0, 60, 2*time.Second)
-	require.Less(t, recoveryTime, 29*time.Second)
-	knownbugtest.ExpectFailure(t, `is not less than "10s"`, func(t require.TestingT) {
-		require.Less(t, recoveryTime, 10*time.Second)
+	runForBothFleetSizes(t, func(t *testing.T, extraHostCount int) {
+		require.Less(t, measureRecovery(t, &requestQueue{}, extraHostCount, 60, 2*time.Second), 5*time.Second)
+	})
+}
+
+func TestOverloadThatDelaysPingsEndsWithinSeconds(t *testing.T) {
+	runForBothFleetSizes(t, func(t *testing.T, extraHostCount int) {
+		queue := &requestQueue{holdsPings: true}
+		require.Less(t, measureRecovery(t, queue, extraHostCount, 60, 10*time.Second), 10*time.Second)
 	})
 }
 
