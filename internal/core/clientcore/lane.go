@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/fairqueue"
@@ -252,12 +253,22 @@ func (h *Host) estimateQueueDelay() time.Duration {
 // canSendFrame also requires that a frame of key checks or writes holds its share of the lane's operations. Frames tend
 // to complete together, and the next few operations would otherwise each take a frame and leave all later ones to wait.
 func (h *Host) canSendFrame(current *lane) bool {
-	if current.frameCount > 0 && current.kind != commands && h.isQuorumBacklogged(h.getUsableMembers()) {
+	if current.frameCount > 0 && h.waitsForBacklog(current) {
 		return false
 	}
 	window := h.getWindow(current)
 	hasShare := current.kind < keyChecks || current.queuedCount*window >= current.outstandingCount || current.queuedCount >= wire.MaxFrameLength
 	return current.frameCount == 0 || current.frameCount < window && hasShare
+}
+
+// waitsForBacklog takes a lane with a frame in flight. Commands never wait, and reads only for a frame that has a caller.
+func (h *Host) waitsForBacklog(current *lane) bool {
+	if current.kind == commands || !h.isQuorumBacklogged(h.getUsableMembers()) {
+		return false
+	}
+	return current.kind == companyWrites || slices.ContainsFunc(h.reads.frames, func(frame *readFrame) bool {
+		return frame.lane == current && frame.isInWindow && frame.findOpenRead() != nil
+	})
 }
 
 // dispatchLane sends nothing without a quorum of connections, so the backlog later leaves in full frames.
