@@ -62,7 +62,9 @@ func (c *memberChannel) sendProbe(p *path) {
 	if !p.hasFreeProbe && !r.hasRunningTransfer() {
 		c.chargeCost(probeCost)
 	}
-	p.hasFreeProbe = false
+	if p.hasFreeProbe = false; p.probeNumber != 0 && r.hasRunningTransfer() { // Otherwise only fast probes would count.
+		p.recentProbes.addRoundTrip(r.now.Sub(p.probeTime))
+	}
 	r.statistics.ProbeCount++
 	p.gateway.awaitReply(r.now)
 	c.stream.SendProbe(p.gateway.getSink(), p.address, 0)

@@ -231,13 +231,13 @@ func (c *memberChannel) getSaturationDelay(p *path) time.Duration {
 	switch {
 	case c.isTransferring():
 		queueDelay -= slowMargin
-		if slices.Contains(p.recentProbes[:], 0) {
-			minDelay = maxTransferDelay
-		}
 	case c.router.hasRunningTransfer():
 		queueDelay -= targetQueueDelay // A Byzantine member's transfer must not exclude distant gateways.
 	default:
 		return 0
+	}
+	if slices.Contains(p.recentProbes[:], 0) {
+		minDelay = maxTransferDelay
 	}
 	return min(max(fragmentQueueFactor*queueDelay, minDelay), maxSaturationDelay)
 }

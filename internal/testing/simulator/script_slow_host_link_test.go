@@ -41,6 +41,26 @@ func TestLargeResultCrossesVerySlowHostLinkInFewCopies(t *testing.T) {
 	})
 }
 
+// A single probe can pass between two fragments. It must not move a channel, which would repeat its whole result.
+func TestVerySlowHostLinkCausesNoFailover(t *testing.T) {
+	const valueBytes = 200 << 10
+	for _, kibibytesPerSecond := range []int{9, 12, 16} {
+		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
+			t.Parallel()
+			s := startGatewayCluster(t, buildGatewayOptions())
+			sender := s.clients[0]
+			s.options.ValuePaddingBytes = valueBytes
+			requireSavedPut(t, s, 0)
+			require.NoError(t, s.RunFor(time.Second))
+			sender.downlink.bytesPerSecond = kibibytesPerSecond << 10
+			read := s.Get(0)
+			require.NoError(t, s.RunUntil(100*time.Second, func() bool { return read.Result != nil }))
+			require.Zero(t, sender.router.GetStatistics().FailoverCount)
+			require.Less(t, sender.downlink.sentBytes, 2*valueBytes)
+		})
+	}
+}
+
 func TestLargeWriteCrossesVerySlowHostLinkOncePerMember(t *testing.T) {
 	const valueBytes = 100 << 10
 	runOnVerySlowHostLinks(t, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
