@@ -120,7 +120,7 @@ func (c *memberChannel) handleRecord(source *path, encoded []byte) error {
 	if hasReceivedPart || hasDeliveredPart {
 		c.recordProgress(source.gateway)
 	}
-	c.updateUploadTime()
+	c.updateUpload()
 	c.applyEcho()
 	for c.stream == stream { // The Host may close the channel.
 		encoded, err := stream.TakeMessage(wire.MaxReplicaMessageBytes)

@@ -251,7 +251,7 @@ func (c *memberChannel) advanceRoute() {
 	if c.isFailing && !wasFailing && r.isQuorumHealthy {
 		r.scheduleDeadline(r.now) // The next TakeEffects counts this channel.
 	}
-	needsProbes := c.isFailing || (c.isSlow() && c.awaited.number != 0) || c.isTransferStalled()
+	needsProbes := c.isFailing || (c.isSlow() && c.awaited.number != 0) || c.isTransferStalled() || c.isUploadSlow()
 	if needsProbes && !c.isDispensable() {
 		c.compareGateways(isLate)
 	}

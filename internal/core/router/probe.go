@@ -93,6 +93,11 @@ func (c *memberChannel) compareGateways(isLate bool) {
 			c.failOver(p)
 			return
 		}
+		if c.isUploadSlow() && c.hasIdleLink(p) {
+			c.uploadMoveCount++
+			c.failOver(p)
+			return
+		}
 		reachable = append(reachable, p)
 	}
 	slices.SortStableFunc(reachable, func(a, b *path) int { return a.getTurnTime().Compare(b.getTurnTime()) })

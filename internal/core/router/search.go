@@ -131,7 +131,7 @@ func (r *Router) needsMoreGateways() bool {
 		if c.isFailing {
 			failingCount++
 		}
-		if c.current != nil && c.isSlow() {
+		if c.current != nil && (c.isSlow() || c.isUploadSlow()) {
 			return true
 		}
 		hasPenalizedPath = hasPenalizedPath || (c.current != nil && c.current.hasPenalty(r.now))

@@ -1,12 +1,10 @@
 package router
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
 const (
@@ -26,10 +24,6 @@ const (
 	fragmentQueueFactor = 256
 	maxSaturationDelay  = time.Minute
 
-	// The copies of a long message share the host's link equally for sharedUploadDuration, and then go to f+1 members
-	// first. One of those is correct and gets the write ordered, so its deadline need not cover all n copies.
-	sharedUploadDuration = 20 * time.Second
-
 	// The ping timeout of a channel waits for a missing echo for up to maxEchoDelay.
 	maxEchoDelay = 30 * time.Second
 )
@@ -42,9 +36,7 @@ type transferState struct {
 	// extraTransferDelay grows with each failover during one message. If another gateway was as slow, the host's own
 	// link is the likely cause.
 	extraTransferDelay time.Duration
-	// uploadTime, unless it is zero, is when the replica first acknowledged a part of the long message with uploadIndex.
-	uploadTime  time.Time
-	uploadIndex uint64
+	uploadState
 }
 
 // sendFragments takes one fragment from each channel in turn, so that no member waits for the others' copies of a long message.
@@ -61,33 +53,6 @@ func (r *Router) sendFragments() {
 				hasSent = true
 			}
 		}
-	}
-}
-
-// findPostponedUploads returns the channels whose long message is beyond sharedUploadDuration, except the f+1 that have
-// the least left to send.
-func (r *Router) findPostponedUploads() (postponed quorum.MemberSet) {
-	var overdue []*memberChannel
-	for _, c := range r.channels {
-		if c.current != nil && c.stream.GetUnsentBytes() > 0 && c.stream.IsPartlyAcknowledged() &&
-			r.now.Sub(c.uploadTime) > sharedUploadDuration {
-			overdue = append(overdue, c)
-		}
-	}
-	slices.SortStableFunc(overdue, func(a, b *memberChannel) int {
-		return cmp.Compare(a.stream.GetUnsentBytes(), b.stream.GetUnsentBytes())
-	})
-	for _, c := range overdue[min(len(overdue), r.host.GetMembers().GetFaultCount()+1):] {
-		postponed.Add(c.member)
-	}
-	return postponed
-}
-
-// updateUploadTime follows each acknowledgement.
-func (c *memberChannel) updateUploadTime() {
-	index := c.stream.GetAcknowledgedMessageCount()
-	if c.stream.IsPartlyAcknowledged() && (c.uploadTime.IsZero() || index != c.uploadIndex) {
-		c.uploadTime, c.uploadIndex = c.router.now, index
 	}
 }
 

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,14 +10,48 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
-// The host takes the gateway's delay for that of a slow link, because the fragments do arrive.
 func TestGatewayThatPassesFragmentsSlowlyIsLeft(t *testing.T) {
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[0].tamper = buildDelay(time.Second, time.Second)
 	s.options.ValuePaddingBytes = 300 << 10
 	write, startTime := s.Put(0), s.now
 	require.NoError(t, s.RunUntil(25*time.Second, func() bool { return write.IsDone }))
-	knownbugtest.ExpectFailure(t, `is not less than "5s"`, func(t require.TestingT) {
-		require.Less(t, s.now-startTime, 5*time.Second)
+	require.Less(t, s.now-startTime, 5*time.Second)
+}
+
+func TestLargePutLeavesGatewayWithSlowLinks(t *testing.T) {
+	for _, kibibytesPerSecond := range []int{64, 128} {
+		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
+			t.Parallel()
+			s, uplink := New(buildGatewayOptions()), &shaper{}
+			s.gateways[0].uplink = uplink
+			require.NoError(t, s.RunFor(500*time.Millisecond))
+			measureRequests(t, s, 3*time.Second)
+			uplink.bytesPerSecond, s.options.ValuePaddingBytes = kibibytesPerSecond<<10, 1000<<10
+			write := s.Put(0)
+			require.NoError(t, s.RunUntil(5*time.Second, func() bool { return write.IsDone }))
+		})
+	}
+}
+
+// measurePutBesideSlowGateways delays each packet by 1 s in the separate gateways and in those of liars.
+func measurePutBesideSlowGateways(t *testing.T, liars ...int) time.Duration {
+	s := startGatewayCluster(t, buildGatewayOptions(liars...))
+	corruptGateways(s, func(*Simulation) tamperFunc { return buildDelay(time.Second, time.Second) })
+	s.options.ValuePaddingBytes = 1000 << 10
+	write, startTime := s.Put(0), s.now
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	return s.now - startTime
+}
+
+func TestLargePutLeavesSeveralSlowGatewaysForNearOne(t *testing.T) {
+	require.Less(t, measurePutBesideSlowGateways(t, 0, 3), 10*time.Second)
+}
+
+// Members 0 and 1 are the only ones at the host's site. A distant gateway's probes look like those of a saturated link.
+func TestLargePutLeavesSlowGatewaysForDistantOne(t *testing.T) {
+	duration := measurePutBesideSlowGateways(t, 0, 1)
+	knownbugtest.ExpectFailure(t, `is not less than "10s"`, func(t require.TestingT) {
+		require.Less(t, duration, 10*time.Second)
 	})
 }
