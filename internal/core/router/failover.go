@@ -47,9 +47,9 @@ type routeState struct {
 	sampledCount int
 	// nextProbeTime is the earliest at which compareGateways sends another probe.
 	nextProbeTime time.Time
-	// slowCount and fastCount count consecutive echoes, and lastDelay is that of the latest echo.
-	slowCount, fastCount int
-	lastDelay            time.Duration
+	// slowCount counts the consecutive slow echoes, and lastDelay is that of the latest echo.
+	slowCount int
+	lastDelay time.Duration
 
 	// arrivalTime is that of the last echo or new fragment, or of the first write since that needs no echo.
 	arrivalTime      time.Time
@@ -118,11 +118,6 @@ func (c *memberChannel) applyEcho() {
 	}
 	if c.isOnTime(c.awaited.sendTime) {
 		c.budget.RefundCost(probeCost)
-	}
-	if c.fastCount++; delay >= c.getRoundTrip()+slowMargin {
-		c.fastCount = 0
-	} else if c.fastCount == slowEchoCount { // The overload has ended.
-		c.endProbeBackoff()
 	}
 	c.adjustWindow(delay)
 	if c.awaited, c.lostRouteCount, c.arrivalTime = (sentRecord{}), 0, now; echo < c.latest.number {

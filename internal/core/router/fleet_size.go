@@ -13,9 +13,6 @@ const (
 	// the whole fleet about 4,000 dials a second. reopenDelayPerHost likewise gives a member about 1,000 handshakes.
 	searchDelayPerHost = 500 * time.Microsecond
 	reopenDelayPerHost = 2 * time.Millisecond
-	// A host probes each slow channel through each gateway, which would be several times its requests.
-	fleetProbeBackoffFactor = 8
-	maxFleetProbeInterval   = 16 * time.Second
 	// maxHostCount bounds what a company gains by opening channels.
 	maxHostCount = 10_000
 	// A host cannot do without its bad channels for slowRequestMemory after a request has been slow.
@@ -49,13 +46,6 @@ func (r *Router) drawFleetDelay(delayPerHost time.Duration) time.Duration {
 		return 0
 	}
 	return time.Duration(r.random.Int64N(int64(r.hostCount) * int64(delayPerHost)))
-}
-
-func (r *Router) growProbeInterval(interval time.Duration) time.Duration {
-	if r.hostCount == 0 {
-		return min(2*interval, maxProbeInterval)
-	}
-	return min(fleetProbeBackoffFactor*interval, maxFleetProbeInterval)
 }
 
 // updateQuorumHealth determines whether a host of a large fleet has q good channels, and no slow request.

@@ -46,7 +46,7 @@ func (c *memberChannel) forgetProbes() {
 // getNextProbeTime waits longest behind an unanswered probe, which is more likely queued than lost.
 func (p *path) getNextProbeTime() time.Time {
 	if p.probeNumber != 0 {
-		return p.probeTime.Add(max(p.probeInterval, maxProbeInterval))
+		return p.probeTime.Add(maxProbeInterval)
 	}
 	return p.probeTime.Add(p.probeInterval)
 }
@@ -69,7 +69,7 @@ func (c *memberChannel) sendProbe(p *path) {
 	p.gateway.awaitReply(r.now)
 	c.stream.SendProbe(p.gateway.getSink(), p.address, 0)
 	p.probeNumber, p.probeTime = c.stream.GetLastSentNumber(), r.now
-	p.probeInterval = max(r.growProbeInterval(p.probeInterval), minProbeInterval)
+	p.probeInterval = min(max(2*p.probeInterval, minProbeInterval), maxProbeInterval)
 }
 
 // compareGateways probes the candidates of a failing or slow channel, and moves it if a probe overtakes the awaited echo.
@@ -176,14 +176,11 @@ func (c *memberChannel) failOver(p *path) {
 		c.extraTransferDelay += maxTransferDelay
 	}
 	r.penalizePath(c.current)
-	if c.attachRoute(p); r.hostCount == 0 {
-		c.endProbeBackoff()
+	if c.attachRoute(p); r.hostCount > 0 {
+		return
 	}
-}
-
-func (c *memberChannel) endProbeBackoff() {
-	for _, p := range c.paths {
-		p.probeInterval = 0
+	for _, other := range c.paths {
+		other.probeInterval = 0
 	}
 }
 

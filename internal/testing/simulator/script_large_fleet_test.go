@@ -151,3 +151,16 @@ func TestHostOfALargeFleetLeavesAGatewayThatPausesAfterAnOverload(t *testing.T) 
 	read := s.Get(0)
 	require.NoError(t, s.RunUntil(time.Second, func() bool { return read.Result != nil }))
 }
+
+// The standby has had several probes without a reply by the time that it works again.
+func TestHostOfALargeFleetSoonUsesARepairedGateway(t *testing.T) {
+	s := startLargeFleet(t, 1)
+	s.clients[0].hasOnlySeparateGateways = true
+	tamperWithAllGateways(s, restrictToMembers(1<<7-1, func(_ *hostConnection, packet channel.Packet, _ direction) bool {
+		return packet.Kind != channel.RecordPacket
+	}))
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(5*time.Second))
+	s.gateways[1].tamper = nil
+	require.NoError(t, s.RunUntil(3*time.Second, func() bool { return read.Result != nil }))
+}
