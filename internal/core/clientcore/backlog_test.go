@@ -76,5 +76,7 @@ func TestHopelessBacklogIsRefusedWhileEveryFrameExpires(t *testing.T) {
 	f.callerTimeout = callerTimeout
 	f.delayReplies(3 * time.Second)
 	reads := f.startRepeatedly(600, 10*time.Millisecond, f.startDefaultGet)
-	require.Less(t, len(listAdmitted(t, reads)), len(reads))
+	// The first full frame leaves after 4 s and takes 3 s, which is too late for the reads of the first second.
+	require.Empty(t, listAdmitted(t, reads[10:100]))
+	require.Len(t, listAdmitted(t, reads[120:]), 480)
 }

@@ -315,9 +315,7 @@ func TestEquallySlowGatewaysMoveEachChannelAtMostTwice(t *testing.T) {
 	for seed := uint64(1); seed <= 20 && attachmentCount <= maxAttachmentCount; seed++ {
 		attachmentCount = countAttachmentsBesideEquallySlowGateways(t, seed)
 	}
-	knownbugtest.ExpectFailure(t, `is not less than or equal to "14"`, func(t require.TestingT) {
-		require.LessOrEqual(t, attachmentCount, maxAttachmentCount)
-	})
+	require.LessOrEqual(t, attachmentCount, maxAttachmentCount)
 }
 
 // TestFailedPrimaryStallsWritesBriefly meets this limit with a separate gateway.
