@@ -11,8 +11,10 @@ import (
 // part, so a Byzantine member cannot spend another's. The burst suffices to pass f Byzantine gateways and a company's.
 const (
 	maxRepairDebt = 32 * time.Second
-	probeCost     = 2 * time.Second
 	handshakeCost = 4 * time.Second
+	// Probes have their own part, so that they and the other repairs cannot starve each other.
+	maxProbeDebt = 16 * time.Second
+	probeCost    = 2 * time.Second
 	// Each channel pays connectionCost for a connection to a gateway.
 	connectionCost = time.Second
 	// An attachment after the loss of a route pays fragmentCost for each fragment that it repeats.
@@ -32,9 +34,10 @@ func (c *memberChannel) isBudgetSpent() bool { return c.router.now.Before(c.getB
 // hasBudget schedules the time at which it will return true.
 func (c *memberChannel) hasBudget() bool { return c.router.isDue(c.getBudgetTime()) }
 
-// getProbeBudgetTime reserves half of the budget for attachments, dials and handshakes.
+// getProbeBudgetTime returns when the channel may pay for a probe.
 func (c *memberChannel) getProbeBudgetTime() time.Time {
-	return c.getBudgetTime().Add(maxRepairDebt / 2)
+	now := c.router.now
+	return now.Add(c.probeBudget.GetDebt(now) - maxProbeDebt)
 }
 
 // chargeCost adds nothing to a spent budget, so that a channel never waits for more than one cost.
@@ -55,7 +58,9 @@ func (r *Router) chargeConnection() {
 	}
 }
 
-func (c *memberChannel) refillBudget() { c.budget = tokenbucket.Bucket{} }
+func (c *memberChannel) refillBudget() {
+	c.budget, c.probeBudget = tokenbucket.Bucket{}, tokenbucket.Bucket{}
+}
 
 // refundQuickHandshake precedes the end of a route whose handshake, if any, has failed. A replica that is starting
 // refuses at once, which shows no overload.

@@ -42,8 +42,8 @@ type memberChannel struct {
 	paths     []*path
 	// reopenTime is when a dispensable channel starts its handshake.
 	reopenTime time.Time
-	// budget pays for the channel's repairs.
-	budget tokenbucket.Bucket
+	// probeBudget pays for the channel's probes, and budget for its other repairs.
+	budget, probeBudget tokenbucket.Bucket
 	// hostCount is the member's latest wire.ReplicaMessage_HostCount.
 	hostCount uint32
 

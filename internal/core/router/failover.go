@@ -118,6 +118,7 @@ func (c *memberChannel) applyEcho() {
 	}
 	if c.isOnTime(c.awaited.sendTime) {
 		c.budget.RefundCost(probeCost)
+		c.probeBudget.RefundCost(probeCost)
 	}
 	c.adjustWindow(delay)
 	if c.awaited, c.lostRouteCount, c.arrivalTime = (sentRecord{}), 0, now; echo < c.latest.number {

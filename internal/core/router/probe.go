@@ -60,7 +60,7 @@ func (c *memberChannel) sendProbe(p *path) {
 		p.probeInterval = 0
 	}
 	if !p.hasFreeProbe && !r.hasRunningTransfer() {
-		c.chargeCost(probeCost)
+		c.probeBudget.ChargeCost(r.now, probeCost)
 	}
 	if p.hasFreeProbe = false; p.probeNumber != 0 && r.hasRunningTransfer() { // Otherwise only fast probes would count.
 		p.recentProbes.addRoundTrip(r.now.Sub(p.probeTime))
