@@ -81,7 +81,8 @@ func (c *memberChannel) compareGateways(isLate bool) {
 		if p.gateway.failureCount == 0 || c.hasBudget() { // The search bounds the first dials.
 			r.connectGateway(p.gateway)
 		}
-		if !p.gateway.canReach(c.member) || p == c.current && !(isLate && c.shouldProbeOwnRoute()) {
+		isCandidate := p != c.current || isLate && c.shouldProbeOwnRoute()
+		if !isCandidate || !p.gateway.canReach(c.member) {
 			continue
 		}
 		if p.refusedProbeCount > maxRefusedProbeCount || (p.refusedProbeCount == maxRefusedProbeCount && c.stream.HasSession()) {
