@@ -101,6 +101,13 @@ type expiredFrame struct {
 	replied   quorum.MemberSet
 }
 
+func (h *Host) recordExpiredFrame(frame *readFrame) {
+	answered := frame.round.GetAnsweredMembers()
+	if frame.isInWindow && !h.hasQuorum(answered) && len(frame.requests) > 0 {
+		frame.lane.expired = expiredFrame{requestID: frame.requests[0].id, sendTime: frame.sendTime, replied: answered}
+	}
+}
+
 // recordLateAnswer takes an answer to a request that is forgotten.
 func (h *Host) recordLateAnswer(member int, requestID uint64) {
 	for _, current := range h.lanes[:commands] {

@@ -261,7 +261,7 @@ func (h *Host) canSendFrame(current *lane) bool {
 	return current.frameCount == 0 || current.frameCount < window && hasShare
 }
 
-// waitsForBacklog takes a lane with a frame in flight. Commands never wait, and reads only for a frame that has a caller.
+// waitsForBacklog takes a lane with a frame in flight. Commands never wait, and reads only for a frame with a caller.
 func (h *Host) waitsForBacklog(current *lane) bool {
 	if current.kind == commands || !h.isQuorumBacklogged(h.getUsableMembers()) {
 		return false

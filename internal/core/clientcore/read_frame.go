@@ -432,9 +432,7 @@ func (h *Host) advanceReadFrames() {
 			if hasQuorum := h.hasQuorum(frame.round.GetAnsweredMembers()); (!hasQuorum || frame.round.GetPendingMembers() != 0) && frame.findOpenRead() != nil {
 				frame.lane.frameDuration, frame.lane.isProbing = h.now.Sub(frame.sendTime), frame.lane.isProbing || frame.isInWindow && !hasQuorum
 			}
-			if answered := frame.round.GetAnsweredMembers(); frame.isInWindow && !h.hasQuorum(answered) && len(frame.requests) > 0 {
-				frame.lane.expired = expiredFrame{requestID: frame.requests[0].id, sendTime: frame.sendTime, replied: answered}
-			}
+			h.recordExpiredFrame(frame)
 			isKept := frame.isInWindow && h.shouldOutliveRetry(frame)
 			if h.retryReads(frame); isKept {
 				frame.deadline = h.now.Add(transferCheckInterval)

@@ -401,7 +401,8 @@ func (h *Host) advanceWriteFrames() {
 	h.writeFrames = slices.DeleteFunc(h.writeFrames, func(frame *writeFrame) bool { return frame.isOver })
 }
 
-// computeQueueEndTime returns until when an expensive attempt may wait in the members' queues, which a copy would lengthen.
+// computeQueueEndTime returns until when an expensive attempt may wait in the members' queues. A copy would
+// lengthen those.
 func (h *Host) computeQueueEndTime(a *writeAttempt) time.Time {
 	endTime := a.transitTime.Add(maxAttemptInterval + time.Duration(len(a.request.Encoded))*queueTimePerByte)
 	switch laggingEndTime := a.sendTime.Add(laggingMemberFactor * a.executionDelay); {

@@ -64,11 +64,14 @@ func startUploads(t *testing.T, stalled ...*stalledConn) (doneCount *atomic.Int6
 	for index := range uint64(bulkHostCount) {
 		effects := &gateway.Effects{}
 		host := g.core.AddHost(discardingSink{}, func() {}, effects)
-		require.NoError(t, host.HandlePacket(channel.Packet{Kind: channel.HandshakePacket, Address: channel.BuildHostAddress(1, 0)}, effects))
-		g.core.HandleLinkPacket(0, channel.Packet{Kind: channel.RecordPacket, Address: index + 1, Body: []byte{byte(channel.FlagHasSession)}}, effects)
+		handshake := channel.Packet{Kind: channel.HandshakePacket, Address: channel.BuildHostAddress(1, 0)}
+		require.NoError(t, host.HandlePacket(handshake, effects))
+		reply := channel.Packet{Kind: channel.RecordPacket, Address: index + 1, Body: []byte{byte(channel.FlagHasSession)}}
+		g.core.HandleLinkPacket(0, reply, effects)
 		uploads.Go(func() {
 			for count := range fragmentsPerHost * len(stalled) {
-				packet := channel.Packet{Kind: channel.RecordPacket, Address: channel.BuildHostAddress(1, count%len(stalled)), Body: body}
+				address := channel.BuildHostAddress(1, count%len(stalled))
+				packet := channel.Packet{Kind: channel.RecordPacket, Address: address, Body: body}
 				if err := g.forwardBatch(host, []channel.Packet{packet}, effects); err != nil {
 					t.Error(err)
 				}
