@@ -39,6 +39,8 @@ Neither run had a view change or a violation.
 - Reserving half of one budget for handshakes let those starve the probes for up to 20 s. Probes now have their own bucket.
 - Counting unsent bytes as a backlog would have blocked the second frame of one dispatch, as I saw by reading.
 
+**Equally slow gateways** still moved a host's channels up to 18 times in 24 seeds. Each recent failover now adds twice a probe's queueing delay to the next one's margin, instead of once, which gives at most 11.
+
 **No dial at all is impossible.** `TestShortOverloadCausesNoDial` expected none while every reply takes 900 ms. Until then, that looks exactly like gateways that drop all packets,
 and `TestReadsAreOnTimeAsSoonAsAStallEnds` must pass four of those within 1.2 s. `TestShortOverloadLeavesNoConnectionOrHandshake` keeps its limit of three dials, and adds that nothing remains of them.
 

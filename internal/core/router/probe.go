@@ -139,13 +139,13 @@ func (c *memberChannel) sendProbeIfDue(p *path) {
 }
 
 // getFailoverDelay returns the delay of an echo beyond which the path of an answered probe counts as faster. Queues
-// fluctuate, so the probe's time beyond the shortest round trip counts twice, and once more for each recent failover.
+// fluctuate, so the probe's time beyond the shortest round trip counts twice, and twice more for each recent failover.
 func (c *memberChannel) getFailoverDelay(p *path) time.Duration {
 	now, queueDelay := c.router.now, p.probeRoundTrip-c.roundTrip
 	delay := p.probeRoundTrip + c.getHoldAllowance() + queueDelay + slowMargin
 	for _, other := range c.paths {
 		if other.hasFailed(now) {
-			delay += queueDelay
+			delay += 2 * queueDelay
 		}
 	}
 	if p.hasFailed(now) {
