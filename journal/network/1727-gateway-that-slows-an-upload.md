@@ -11,7 +11,7 @@ A move repeats one window, so twice as much must be left, and one message moves 
 
 **Cost.** A host on a link below about 800 KiB/s dials f+1 further gateways during a large put. A link that serves short packets first can cause up to f plus the configured gateways' number of useless moves.
 
-**Still open.** A detour or a jitter of 30 ms looks like the queue of a link of 250 KiB/s, on which each move would waste a window (`TestLargePutLeavesSlowGatewaysForDistantOne`).
+**Left to [1740](1740-gateway-that-delays-each-window.md).** A detour or a jitter of 30 ms looks like the queue of a link of 250 KiB/s, on which each move would waste a window (`TestLargePutLeavesSlowGatewaysForDistantOne`).
 I raised the values to 150 KiB in the 121 seeds from 5000400 to 5000999 that have Byzantine gateways and, except for 5000790, at most seven members. None missed a bound of progress before these changes, and two after them.
 In 5000744 a replica caught up late, and no channel was waiting. A read of 5000433 is not diagnosed. 5000790 passed in both builds, whose schedules have changed since it failed.
 In an intermediate build, 5000449 and 5000708 stayed on a delaying gateway beside probes with such jitter.

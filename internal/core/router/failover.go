@@ -83,6 +83,7 @@ func (c *memberChannel) attachRoute(p *path) {
 	c.openRoute(p)
 	c.forgetProbes()
 	c.current, c.awaited, c.slowCount, c.windowBytes = p, sentRecord{}, 0, min(c.windowBytes, initialWindowBytes)
+	c.slowWindowCount = 0
 	c.stream.Rewind()
 	c.requestEcho()
 	c.router.scheduleDeadline(c.router.now) // The next TakeEffects repeats the fragments.

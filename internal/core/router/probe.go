@@ -94,9 +94,7 @@ func (c *memberChannel) compareGateways(isLate bool) {
 			c.failOver(p)
 			return
 		}
-		if c.isUploadSlow() && c.hasIdleLink(p) {
-			c.uploadMoveCount++
-			c.failOver(p)
+		if c.isUploadSlow() && c.moveSlowUpload(p) {
 			return
 		}
 		reachable = append(reachable, p)

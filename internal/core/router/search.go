@@ -35,6 +35,8 @@ type search struct {
 	widenTime  time.Time
 	// needTime is when the host last needed more gateways.
 	needTime time.Time
+	// trialCount counts the moves of slow uploads to untested gateways, since a channel last followed a fast one.
+	trialCount int
 }
 
 func (r *Router) orderGateways() {

@@ -31,6 +31,8 @@ const (
 // transferState describes a channel's long messages.
 type transferState struct {
 	windowBytes int
+	// slowWindowCount counts the consecutive windows on the current route whose echo exceeded targetQueueDelay.
+	slowWindowCount int
 	// progressTime is when a part of a long message last arrived at either end.
 	progressTime time.Time
 	// extraTransferDelay grows with each failover during one message. If another gateway was as slow, the host's own
@@ -82,6 +84,9 @@ func (c *memberChannel) adjustWindow(delay time.Duration) {
 		return
 	}
 	ratio := min(float64(c.roundTrip+targetQueueDelay)/float64(max(1, delay)), maxWindowGrowth)
+	if c.slowWindowCount++; ratio >= 1 {
+		c.slowWindowCount = 0
+	}
 	if estimatedBytes := int(float64(flightBytes) * ratio); ratio < 1 || estimatedBytes > c.windowBytes {
 		c.windowBytes = max(estimatedBytes, channel.AcknowledgementBytes)
 	}

@@ -17,6 +17,15 @@ const (
 	// gateways once its echo has taken uploadProbeDelay, and may move after slowUploadDelay.
 	uploadProbeDelay = 400 * time.Millisecond
 	slowUploadDelay  = 1500 * time.Millisecond
+
+	// A slow upload follows a channel whose window at another gateway is fastWindowFactor times its own.
+	fastWindowFactor = 4
+	// Without such a channel, one tries another gateway after minSlowWindowCount consecutive slow windows, if a probe
+	// there has queued for less than the last window's delay divided by trialQueueDivisor. The count doubles with each
+	// trial that no channel follows, up to maxTrialDoublings times.
+	minSlowWindowCount = 2
+	trialQueueDivisor  = 16
+	maxTrialDoublings  = 5
 )
 
 // uploadState describes the oldest message that the replica has not consumed whole.
@@ -68,9 +77,49 @@ func (c *memberChannel) isUploadSlow() bool {
 // hasIdleLink reports that p's last probes have met no queue that could explain the delay of the awaited echo.
 func (c *memberChannel) hasIdleLink(p *path) bool {
 	r := c.router
-	if p.hasPenalty(r.now) || slices.Contains(p.recentProbes[:], 0) {
+	if slices.Contains(p.recentProbes[:], 0) {
 		return false
 	}
 	queueDelay := slices.Max(p.recentProbes[:]) - c.roundTrip
 	return r.isDue(c.awaited.sendTime.Add(c.roundTrip + max(slowUploadDelay, fragmentQueueFactor*queueDelay)))
+}
+
+// moveSlowUpload reports whether it has moved the channel to p. It requires isUploadSlow.
+func (c *memberChannel) moveSlowUpload(p *path) (hasMoved bool) {
+	r := c.router
+	switch {
+	case p == c.current || p.hasPenalty(r.now) || p.recentProbes[0] == 0:
+		return false
+	case c.hasFastChannel(p.gateway):
+		r.trialCount = 0
+	case c.hasIdleLink(p):
+	case c.isTrialDue(p):
+		r.trialCount++
+		for _, other := range r.channels {
+			other.slowWindowCount = 0
+		}
+	default:
+		return false
+	}
+	c.uploadMoveCount++
+	c.failOver(p)
+	return true
+}
+
+// hasFastChannel reports that another channel's recent upload through g was far faster, on the same link of the host.
+func (c *memberChannel) hasFastChannel(g *gateway) bool {
+	now := c.router.now
+	return slices.ContainsFunc(c.router.channels, func(other *memberChannel) bool {
+		isCurrent := now.Sub(other.progressTime) < maxTransferDelay && !other.IsEchoLate(now)
+		return other.isRoutedThrough(g) && isCurrent &&
+			other.windowBytes >= fastWindowFactor*max(c.windowBytes, initialWindowBytes)
+	})
+}
+
+// isTrialDue covers the gateways that probes cannot tell from a slow link. A useless trial repeats one channel's
+// window, after all channels have passed several.
+func (c *memberChannel) isTrialDue(p *path) bool {
+	queueDelay := slices.Max(p.recentProbes[:]) - c.roundTrip
+	return c.slowWindowCount >= minSlowWindowCount<<min(c.router.trialCount, maxTrialDoublings) &&
+		trialQueueDivisor*queueDelay < c.lastDelay
 }

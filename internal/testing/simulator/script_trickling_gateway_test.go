@@ -19,6 +19,26 @@ func TestGatewayThatPassesFragmentsSlowlyIsLeft(t *testing.T) {
 	require.Less(t, s.now-startTime, 5*time.Second)
 }
 
+func measurePutThroughDelayingGateway(t *testing.T, minDelay, maxDelay time.Duration) time.Duration {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	s.gateways[0].tamper, s.options.ValuePaddingBytes = buildDelay(minDelay, maxDelay), 1000<<10
+	write, startTime := s.Put(0), s.now
+	require.NoError(t, s.RunUntil(time.Minute, func() bool { return write.IsDone }))
+	return s.now - startTime
+}
+
+// No single echo is late enough for a failover, but each window of the upload takes 0.5 to 1.2 s.
+func TestLargePutLeavesGatewayThatDelaysEachWindowBriefly(t *testing.T) {
+	delayRanges := [][2]time.Duration{{0, 600 * time.Millisecond}, {250 * time.Millisecond, 250 * time.Millisecond},
+		{600 * time.Millisecond, 600 * time.Millisecond}}
+	for _, delayRange := range delayRanges {
+		t.Run(fmt.Sprint(delayRange), func(t *testing.T) {
+			t.Parallel()
+			require.Less(t, measurePutThroughDelayingGateway(t, delayRange[0], delayRange[1]), 7*time.Second)
+		})
+	}
+}
+
 func TestLargePutLeavesGatewayWithSlowLinks(t *testing.T) {
 	for _, kibibytesPerSecond := range []int{64, 128} {
 		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
@@ -50,8 +70,12 @@ func TestLargePutLeavesSeveralSlowGatewaysForNearOne(t *testing.T) {
 
 // Members 0 and 1 are the only ones at the host's site. A distant gateway's probes look like those of a saturated link.
 func TestLargePutLeavesSlowGatewaysForDistantOne(t *testing.T) {
-	duration := measurePutBesideSlowGateways(t, 0, 1)
-	knownbugtest.ExpectFailure(t, `is not less than "10s"`, func(t require.TestingT) {
-		require.Less(t, duration, 10*time.Second)
+	require.Less(t, measurePutBesideSlowGateways(t, 0, 1), 10*time.Second)
+}
+
+func TestLargePutLeavesGatewayThatDelaysEachWindowBelowProbeThreshold(t *testing.T) {
+	duration := measurePutThroughDelayingGateway(t, 150*time.Millisecond, 150*time.Millisecond)
+	knownbugtest.ExpectFailure(t, `is not less than "7s"`, func(t require.TestingT) {
+		require.Less(t, duration, 7*time.Second)
 	})
 }
