@@ -15,4 +15,4 @@
 **Not added.** `member-2` has no lie. `member-3` and the forged snapshot under a smaller list need more faulty members than some earlier list tolerates, which random seeds exclude, so they have only scripts.
 Filler bytes (1437, 1442) may cost 10 s, which exceeds the progress bound. The harness's liars got nothing.
 
-**A first version was stricter.** It required a stated checkpoint to be the store's or in the synced WAL, and failed in several fixed seeds. The one that was traced is a real bug (1875). Until that is fixed, a later checkpoint in the store suffices, and only an actual loss fails.
+**Found.** A stated checkpoint must be the store's or in the synced WAL. That failed in several fixed seeds, because of a real bug (1875).

@@ -38,7 +38,7 @@ func (n *Node) startInstallation() {
 	machine, restore := n.machine, transfer.Restore
 	repeatedBlocks := n.listExecutedBlocksAfter(restore.Sequence)
 	started, mayBeForked := n.getEpoch(), n.hasSupersededList() && !n.isReplacingState() && n.rebuild == nil
-	n.startJob(ExecutionLane, func() (func(), error) {
+	install := func() (func(), error) {
 		snapshot, err := machine.FinishRestore(restore)
 		if err != nil {
 			return nil, fmt.Errorf("install checkpoint %d: %w", restore.Sequence, err)
@@ -61,7 +61,9 @@ func (n *Node) startInstallation() {
 			n.checkpoints.pending = pending
 			n.finishInstallation(snapshot, head, blockEpoch)
 		}, nil
-	})
+	}
+	// The installation overwrites the durable checkpoint, whose digest the WAL must have by then (C2).
+	n.outbox.RunAfterSync(func() { n.startJob(ExecutionLane, install) })
 }
 
 func (n *Node) finishInstallation(snapshot *mvcc.Snapshot, head state.Head, blockEpoch *membership.Epoch) {

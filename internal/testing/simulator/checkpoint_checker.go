@@ -14,7 +14,7 @@ import (
 // maxRememberedCheckpointCount is the number of statements from which a replica may omit one.
 const maxRememberedCheckpointCount = 32
 
-// checkCheckpointStatements requires the sender's disk to have reached each checkpoint that it states, and that to be
+// checkCheckpointStatements requires each checkpoint to be on the sender's disk when it is first stated, and to be
 // stated from then on, across restarts, until q members can have stated a later one (C2).
 func (s *Simulation) checkCheckpointStatements(sender *process, status *wire.Status) {
 	for _, checkpoint := range status.Checkpoints {
@@ -22,7 +22,7 @@ func (s *Simulation) checkCheckpointStatements(sender *process, status *wire.Sta
 		if slices.Contains(sender.disk.statedCheckpoints, sequence) {
 			continue
 		}
-		if !slices.Contains(sender.durable.checkpoints, sequence) && sender.getStoredSequence() < sequence {
+		if !slices.Contains(sender.durable.checkpoints, sequence) && sender.getStoredSequence() != sequence {
 			s.failf(RuleUnsyncedVote, "%s stated checkpoint sequence=%d, which its store and its synced WAL lack",
 				sender.name, sequence)
 		}

@@ -114,7 +114,7 @@ func TestC2SnapshotNeedsMoreThanFaultCountStatements(t *testing.T) {
 	waitUntil(t, s, hasInstalled)
 }
 
-// The simulator requires that the first checkpoint is stated after the restart too.
+// The simulator requires each stated checkpoint to be on the disk, and to be stated after the restart too.
 func TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced(t *testing.T) {
 	const slow = 1
 	options := DefaultOptions(4)

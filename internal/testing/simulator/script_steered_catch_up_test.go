@@ -163,8 +163,8 @@ func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
 	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C2 violated")
 }
 
-// Member 1 saves the checkpoint that q members then state, and installs a later one before its WAL has synced the
-// first one's digest. It then loses power. Without the slow sync, the same steps are the control.
+// Member 1 saves the checkpoint that q members then state, and has fetched a later one before its WAL has synced the
+// first one's digest. It loses power after the installation.
 func TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation(t *testing.T) {
 	putAfterPowerLoss := func(isSyncSlow bool) error {
 		s := startClusterWithSkippedCheckpoint(t, 0, func(s *Simulation, certifiedSequence uint64) {
@@ -187,10 +187,7 @@ func TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation(t *testing.T
 		return s.RunUntil(stepTimeout, func() bool { return write.IsDone })
 	}
 	require.NoError(t, putAfterPowerLoss(false))
-	err := putAfterPowerLoss(true)
-	knownbugtest.ExpectFailure(t, `forgotten_statement at .* r1 no longer states checkpoint`, func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	require.NoError(t, putAfterPowerLoss(true), "C2 violated")
 }
 
 // A restart keeps only the latest checkpoint, and the WAL's blocks. One member that keeps running is the control.

@@ -194,11 +194,16 @@ var replicaGuards = []guard{
 	},
 	{
 		"c2_checkpoint_overwritten_before_sync",
-		"TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced", "forgotten_statement at",
+		"TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced", "unsynced_vote at",
 		replaceText(nodePackage+"/checkpoints.go",
 			"n.outbox.RunAfterSync(func() {",
 			"map[bool]func(func()){false: n.outbox.RunAfterSync, true: func(start func()) { start() "+
 				"}}[isMutated](func() {"),
+	},
+	{
+		"c2_installation_before_sync", "TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation", "C2 violated",
+		insertBefore(nodePackage+"/snapshot_installation.go", "n.outbox.RunAfterSync(",
+			"if isMutated {\nn.startJob(ExecutionLane, install)\nreturn\n}\n"),
 	},
 	{
 		"c2_certified_digest_dropped", "TestC2CertifiedCheckpointStaysStatedBesideManyLaterOnes", "C2 violated",
