@@ -51,7 +51,7 @@ func TestMemberCannotMakeHostVerifyUnboundedBindings(t *testing.T) {
 
 func TestPaddedEpochRecordEndsConnection(t *testing.T) {
 	f := newFixture(t, localRoundTrip)
-	padded := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1<<20))
+	padded := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, wire.MaxEpochBytes))
 	message := &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Epoch{Epoch: append(padded, f.Genesis.Epoch.Encoded...)}}
 	require.ErrorIs(t, f.host.HandleMessage(f.now, 1, message, message.SizeVT()), membership.ErrInvalidEpoch)
 }
