@@ -98,6 +98,10 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 			yield("", err)
 			return
 		}
+		if !options.IsRecursive {
+			c.iterateNamespaces(targetsByNamespace, options.After)(yield)
+			return
+		}
 		// The slash changes the order: "a" < "a-b", but "a-b/" < "a/".
 		targets := slices.Concat(slices.Collect(maps.Values(targetsByNamespace))...)
 		slices.Sort(targets)
@@ -106,18 +110,6 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 			target := targets[0]
 			targets = targets[1:]
 			if isCovered(target, listedTarget) {
-				continue
-			}
-			if !options.IsRecursive {
-				prefix, err := c.findUsableNamespace(target, options.After)
-				if errors.Is(err, client.ErrDenied) { // A grant inside it may still allow reads.
-					targets, err = c.addInnerTargets(targets, target)
-				} else if prefix != "" {
-					listedTarget = prefix
-				}
-				if (prefix != "" || err != nil) && (!yield(prefix, err) || err != nil) {
-					return
-				}
 				continue
 			}
 			previousTarget, isFirst := listedTarget, true
@@ -161,20 +153,50 @@ func (c *call) addInnerTargets(targets []string, deniedTarget string) ([]string,
 	return targets, err
 }
 
-// findUsableNamespace returns the prefix of target's namespace, or "" if that does not follow after. It returns
-// client.ErrDenied if target lies inside it and is not readable.
-func (c *call) findUsableNamespace(target, after string) (prefix string, err error) {
-	segments := strings.SplitAfterN(target, "/", 3)
-	if prefix = segments[0] + segments[1]; prefix <= after {
-		return "", nil
-	}
-	if prefix != target {
-		c.restartTimeout()
-		if permissions, err := c.session.GetPermissions(c.ctx, target); permissions&client.PermissionRead == 0 {
-			return "", cmp.Or(err, client.ErrDenied)
+// iterateNamespaces yields the prefixes of the usable namespaces that follow after.
+func (c *call) iterateNamespaces(targetsByNamespace map[string][]string, after string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		comparePrefixes := func(first, second string) int { return cmp.Compare(first+"/", second+"/") }
+		for _, namespace := range slices.SortedFunc(maps.Keys(targetsByNamespace), comparePrefixes) {
+			prefix := namespace + "/"
+			if prefix <= after {
+				continue
+			}
+			isUsable, err := c.isNamespaceUsable(prefix, targetsByNamespace[namespace])
+			if (isUsable || err != nil) && (!yield(prefix, err) || err != nil) {
+				return
+			}
 		}
 	}
-	return prefix, nil
+}
+
+// isNamespaceUsable reports whether targets has the namespace's prefix, or the session may read a scope inside it.
+// A list of grants costs 64 requests, so it lists them again only after all known targets were denied.
+func (c *call) isNamespaceUsable(prefix string, targets []string) (bool, error) {
+	if slices.Contains(targets, prefix) {
+		return true, nil
+	}
+	for isDenied := map[string]bool{}; len(targets) > 0; {
+		for _, target := range targets {
+			if isDenied[target] { // It has several grants.
+				continue
+			}
+			c.restartTimeout()
+			permissions, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.Permission, error) {
+				return c.session.GetPermissions(c.ctx, target)
+			})
+			if err != nil || permissions&client.PermissionRead != 0 {
+				return err == nil, err
+			}
+			isDenied[target] = true
+		}
+		current, err := c.addInnerTargets(nil, prefix)
+		if err != nil {
+			return false, err
+		}
+		targets = slices.DeleteFunc(current, func(target string) bool { return isDenied[target] })
+	}
+	return false, nil
 }
 
 // iterateTarget yields the keys of a prefix, or one key, that follow options.After.
@@ -189,7 +211,9 @@ func (c *call) iterateTarget(target string, options client.ListOptions) iter.Seq
 			return
 		}
 		c.restartTimeout()
-		metadata, err := c.session.GetMetadata(c.ctx, target)
+		metadata, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.KeyMetadata, error) {
+			return c.session.GetMetadata(c.ctx, target)
+		})
 		count := len(metadata.Versions)
 		hasValue := count > 0 && !metadata.Versions[count-1].IsDeleted && !metadata.Versions[count-1].IsDestroyed
 		if err != nil || hasValue || options.IncludesDeleted {
