@@ -24,7 +24,7 @@ func (s *Session) PublishWrappingKeys(ctx context.Context, description []byte) (
 // recipient. The keys come from the session's issuer or, for the owner, from recoveryKey: the content of its recovery key file.
 // If some versions cannot be unwrapped, or a company must publish its keys first, it wraps the others and returns
 // ErrDataKey. It returns ErrInvalid and writes nothing if the published key of the session's company is not its
-// issuer's current one.
+// issuer's current one. The owner's rewrap of a namespace without recoveryKey also completes its interrupted unblocks.
 func (s *Session) RewrapDataKeys(ctx context.Context, namespace string, recoveryKey []byte) (versionCount uint64, err error) {
 	return s.RewrapDataKeysWithTimeout(ctx, namespace, recoveryKey, 0)
 }
@@ -48,6 +48,10 @@ func (s *Session) RewrapDataKeysWithTimeout(ctx context.Context, namespace strin
 		if err == nil && wrapper.skippedCount > 0 {
 			err = fmt.Errorf("%s: skipped %d of %d data key versions: %w",
 				namespace, wrapper.skippedCount, wrapper.versionCount, wrapper.firstSkipErr)
+		}
+		// During a recovery, the issuer cannot unwrap the data keys of the inner scopes yet.
+		if err == nil && recoveryKey == nil && !isInnerScope(namespace) && s.isOwnerOperator(namespace) {
+			err = s.completeUnblocks(ctx, namespace, batchTimeout)
 		}
 		return wrapper.versionCount - wrapper.remainingCount - wrapper.skippedCount, err
 	})

@@ -51,6 +51,8 @@ type decryptionModel struct {
 	values     map[string]*modelValue
 	hasScope   map[string]bool
 	hasLostKey map[int]bool
+
+	hasHadGrant map[string]bool
 }
 
 func containsKey(scope, key string) bool {
@@ -75,7 +77,7 @@ func newDecryptionModel(c *testCluster, revision rules.Revision, seed uint64) *d
 	c.SetRules(revision)
 	m := &decryptionModel{
 		testCluster: c, revision: revision, random: rand.New(rand.NewPCG(seed, 0)), values: map[string]*modelValue{},
-		hasScope: map[string]bool{scopeNamespace: true}, hasLostKey: map[int]bool{},
+		hasScope: map[string]bool{scopeNamespace: true}, hasLostKey: map[int]bool{}, hasHadGrant: map[string]bool{},
 	}
 	for index, member := range []int{0, 1, 1, 2} {
 		name, domain := fmt.Sprint("reader", index), c.Companies[member].Name+".example"
@@ -124,8 +126,7 @@ func (m *decryptionModel) isWithheld(key string) bool {
 		return value.isDeniedToUndeleter
 	}
 	return slices.ContainsFunc(modelScopes, func(scope string) bool {
-		hasGrant := func(reader *modelReader) bool { return reader.hasGrant[scope] }
-		return containsKey(scope, key) && len(scope) > len(value.scope) && slices.ContainsFunc(m.readers, hasGrant)
+		return containsKey(scope, key) && len(scope) > len(value.scope) && m.hasHadGrant[scope]
 	})
 }
 
@@ -203,7 +204,7 @@ func (m *decryptionModel) changeGrant(reader *modelReader) {
 	}
 	m.hasScope[scope] = true
 	m.copyOuterValues(scope)
-	reader.hasGrant[scope] = true
+	reader.hasGrant[scope], m.hasHadGrant[scope] = true, true
 }
 
 func (m *decryptionModel) changeBlock(reader *modelReader) {

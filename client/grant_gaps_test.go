@@ -309,3 +309,48 @@ func TestFirstGrantCopiesChangedKeysBesideOtherGrants(t *testing.T) {
 	c.requireWritten(owner.Grant(c.ctx, testScope+"eu/", grantTo(reader, client.PermissionRead)))
 	c.requireNames(reader, keys...)
 }
+
+func TestRewrapCompletesInterruptedUnblock(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, key := c.openOperator(0), testScope+"a"
+	c.interruptUnblockAfterLossOfKey(owner, key)
+	_, err := owner.RewrapDataKeys(c.ctx, scopeNamespace, nil)
+	require.NoError(t, err)
+	require.Empty(t, c.buildOwnPlan(owner).IncompleteGrants)
+	c.requireNames(c.openWorkload(2), key)
+}
+
+func TestUnblockByEarlierReleaseLeavesNoGap(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	owner, grantee, key := c.openOperator(0), c.openWorkload(1), testScope+"a"
+	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(grantee, client.PermissionRead)))
+	c.putNames(owner, key)
+	c.requireWritten(owner.BlockIdentity(c.ctx, scopeNamespace, grantee.GetID()))
+	c.setBlockWithoutWraps(grantee.GetID(), false) // No wrap is missing, so v0.4.0 writes nothing else.
+	c.requireNames(grantee, key)
+	plan := c.buildOwnPlan(owner)
+	require.NoError(t, owner.ChangeAccess(c.ctx, plan.BuildChange(0)))
+	require.Empty(t, c.buildOwnPlan(owner).IncompleteGrants)
+	knownbugtest.ExpectFailure(t, `Should be empty, but was`, func(t require.TestingT) {
+		require.Empty(t, plan.IncompleteGrants)
+	})
+}
+
+func TestScopeThatIsCreatedAgainHasNoGap(t *testing.T) {
+	t.Parallel()
+	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+		c := startCluster(t)
+		c.SetRules(revision)
+		owner, key := c.openOperator(0), testScope+"a"
+		grant := grantTo(c.openWorkload(0), client.PermissionRead)
+		c.requireWritten(owner.Grant(c.ctx, testScope, grant))
+		c.putNames(owner, key)
+		c.requireWritten(owner.Purge(c.ctx, key))
+		c.requireWritten(owner.DeleteNamespace(c.ctx, testScope))
+		c.requireWritten(owner.Grant(c.ctx, scopeNamespace, companyGrant))
+		c.requireWritten(owner.Grant(c.ctx, testScope, grant))
+		require.Empty(t, c.buildOwnPlan(owner).IncompleteGrants)
+	}
+}

@@ -69,9 +69,12 @@ func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeo
 	if _, err := s.writeAccessBatches(ctx, operations, batchTimeout); err != nil {
 		return err
 	}
-	retries := connpool.NewRetryGate()
+	finder := s.newGapFinder(batchTimeout)
 	return runForScopes(ctx, scopes, func(ctx context.Context, scope string) error {
-		return (&reencryption{session: s, scope: scope, batchTimeout: batchTimeout, retries: retries}).saveValues(ctx)
+		if err := finder.completeInheritedRecipients(ctx, scope); err != nil { // It must prevent no grant or removal.
+			s.client.logger.Warn("cannot wrap the data keys that a deleted scope has left", "scope", scope, "error", err)
+		}
+		return (&reencryption{session: s, scope: scope, batchTimeout: batchTimeout, retries: finder.retries}).saveValues(ctx)
 	})
 }
 
@@ -158,8 +161,8 @@ type reencryption struct {
 	followsUndelete bool
 	// maxBatchSize is 0 until the quota is read.
 	maxBatchSize int
-	// grantedScopes is nil until readGrantedScopes has run.
-	grantedScopes map[string]bool
+	// scopes is nil until listScopes has run. grantedScopes caches the results of hasHadGrant.
+	scopes, grantedScopes map[string]bool
 }
 
 func (r *reencryption) saveValues(ctx context.Context) error {

@@ -36,7 +36,7 @@ func (r *reencryption) removeWithheldValues(
 }
 
 // isWithheld reports whether an identity that cannot decrypt result may have undeleted it. Protocol version 1 does not
-// record that, so every change of the key since the put counts if such an identity has a grant.
+// record that, so every change of the key since the put counts if such an identity has had a grant.
 func (r *reencryption) isWithheld(ctx context.Context, result *encryptedResult) (bool, error) {
 	version := result.value.GetVersion()
 	if access := version.GetUndeleteAccess(); access != wire.UndeleteAccess_UNDELETE_ACCESS_UNSPECIFIED {
@@ -45,46 +45,80 @@ func (r *reencryption) isWithheld(ctx context.Context, result *encryptedResult) 
 	if result.Err != nil || !mayPredateGrant(result.value) {
 		return false, nil
 	}
-	if r.grantedScopes == nil {
-		var err error
-		if r.grantedScopes, err = r.readGrantedScopes(ctx); err != nil {
+	if r.scopes == nil {
+		if err := r.listScopes(ctx); err != nil {
 			return false, err
 		}
 	}
+	name, _ := operation.ParseScope(r.scope)
+	outer := name.Namespace
 	for scope := range iterateInnerScopes(result.Key) {
-		if r.grantedScopes[scope] && len(scope) > int(version.GetScopeLength()) {
-			return true, nil
+		if !r.scopes[scope] {
+			continue
 		}
+		if len(scope) > int(version.GetScopeLength()) {
+			if hasHadGrant, err := r.hasHadGrant(ctx, scope, outer); hasHadGrant || err != nil {
+				return hasHadGrant, err
+			}
+		}
+		outer = scope
 	}
 	return false, nil
 }
 
-// readGrantedScopes returns the prefixes and keys that have a grant, and are r.scope, inside it or around it. The list
-// comes last, because it can exhaust the company's request rate.
-func (r *reencryption) readGrantedScopes(ctx context.Context) (map[string]bool, error) {
-	isGranted := map[string]bool{}
+func (r *reencryption) readScope(ctx context.Context, scope string) (*wire.Namespace, error) {
+	return connpool.RetryRequest(ctx, ErrRateLimited, func() (*wire.Namespace, error) {
+		return r.session.readNamespace(ctx, scope)
+	})
+}
+
+// listScopes sets r.scopes to the existing prefixes and keys that are r.scope, inside it or around it.
+func (r *reencryption) listScopes(ctx context.Context) error {
+	isPresent := map[string]bool{}
 	for scope := range iterateInnerScopes(r.scope) {
-		record, err := connpool.RetryRequest(ctx, ErrRateLimited, func() (*wire.Namespace, error) {
-			return r.session.readNamespace(ctx, scope)
-		})
+		_, err := r.readScope(ctx, scope)
 		if err != nil && !errors.Is(err, ErrNotFound) {
-			return nil, err
+			return err
 		}
-		isGranted[scope] = len(record.GetGrants()) > 0
+		isPresent[scope] = err == nil
 	}
-	if !strings.HasSuffix(r.scope, "/") {
+	if strings.HasSuffix(r.scope, "/") {
+		// The calling batch may hold r.retries, and ctx has its timeout.
+		scopes, err := r.session.newGapFinder(0).collectScopes(ctx, r.scope)
+		if err != nil {
+			return err
+		}
+		for _, scope := range scopes {
+			isPresent[scope] = true
+		}
+	}
+	r.scopes, r.grantedScopes = isPresent, map[string]bool{}
+	return nil
+}
+
+// hasHadGrant reports whether the access to scope has changed since its creation, so it also counts an expired or
+// removed grant. A scope's AccessVersion is that of outer, the next scope around it, plus its own, which starts at 1.
+func (r *reencryption) hasHadGrant(ctx context.Context, scope, outer string) (bool, error) {
+	if isGranted, isCached := r.grantedScopes[scope]; isCached {
 		return isGranted, nil
 	}
-	grants, err := connpool.RetryRequest(ctx, ErrRateLimited, func() ([]ScopedGrant, error) {
-		return r.session.ListGrants(ctx, GrantFilter{Scope: r.scope})
-	})
-	if err != nil {
-		return nil, err
+	var record *wire.Namespace
+	for previousOuterVersion := uint64(0); ; {
+		outerRecord, err := r.readScope(ctx, outer)
+		if err != nil {
+			return false, err
+		}
+		if record != nil && outerRecord.AccessVersion == previousOuterVersion { // outer did not change during that read.
+			r.grantedScopes[scope] = record.AccessVersion > previousOuterVersion+1
+			return r.grantedScopes[scope], nil
+		}
+		previousOuterVersion = outerRecord.AccessVersion
+		if record, err = r.readScope(ctx, scope); errors.Is(err, ErrNotFound) { // A dry run precedes its creation.
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
 	}
-	for _, grant := range grants {
-		isGranted[grant.Scope] = true
-	}
-	return isGranted, nil
 }
 
 // iterateInnerScopes yields each valid prefix or key scope that contains name or equals it, from the outermost.
