@@ -18,7 +18,8 @@ A replica keeps the size of its state's list while it passes through smaller one
 **Tests.** `TestC2LiarsSelectNoCheckpointUnderSmallerList` and `TestR7LiarsOfLargerListSelectNoForgedList`.
 
 **Cost.** With six or nine voters, a party that lags needs one more member. A removed replica that kept running needs the manual's restart at its return in more cases, and the simulator's condition for omitting that restart follows the new size.
-A model reviewer showed that this can halt a cluster: six voters shrink to four while one is down, and another stops (`TestReplicaThatMissedTwoRemovalsFromSixCatchesUp`). A current trust file ends that. I kept the fix, because a forged state is worse.
+A model reviewer showed that this can halt a cluster: six voters shrink to four while one is down, and another stops (`TestReplicaThatMissedTwoRemovalsFromSixCatchesUp`). A current trust file ends that. A model tester (`fix4-24`) showed it on real processes, and also for one removal that two of six miss, where no trust file helps.
+I kept the fix, because a forged state is worse. Keeping only the size of the state's list would avoid these halts, but whoever controls the network can first let that state advance to the list of six.
 
 **Open.** Seven voters that shrink to four and grow again. A replica on the list of four and two liars are a quorum of it. The replica cannot tell that from a cluster that has stayed at four with one member down, in which it must catch up.
 On the list of five, the same holds for a party that has saved it, and for a gateway, which receives the steps one by one. A size of three there is the failed attempt.

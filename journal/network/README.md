@@ -29,3 +29,7 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1593-copies-on-slow-links](1593-copies-on-slow-links.md) | Timeouts of single channels repeated large values on a slow link |
 | [1598-silent-base-connection](1598-silent-base-connection.md) | A striped link closed although its stripes delivered |
 | [1723-full-queue-of-a-link](1723-full-queue-of-a-link.md) | A link dropped the fragments of many large messages |
+| [1726-failovers-on-one-probe](1726-failovers-on-one-probe.md) | One lucky probe repeated a whole result on a slow link |
+| [1727-gateway-that-slows-an-upload](1727-gateway-that-slows-an-upload.md) | A host stayed on a gateway that passed its upload slowly |
+| [1728-probe-interval-of-a-large-fleet](1728-probe-interval-of-a-large-fleet.md) | A large fleet's channel waited 16 s for its next probe |
+| [1729-paused-embedded-gateway](1729-paused-embedded-gateway.md) | Open: a paused primary stalls the hosts of its embedded gateway |

@@ -35,3 +35,6 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [1827-silent-sources](1827-silent-sources.md) | Silent sources held every admission slot, and starved the queue |
 | [1722-refusals-of-a-moving-backlog](1722-refusals-of-a-moving-backlog.md) | Replicas refused writes whose backlog was moving |
 | [1832-isolation-at-the-limits](1832-isolation-at-the-limits.md) | One tenant at and beyond the limits |
+| [1720-repetitions-behind-a-late-echo](1720-repetitions-behind-a-late-echo.md) | Reads, pings and probes kept busy servers overloaded |
+| [1721-hopeless-backlog](1721-hopeless-backlog.md) | A host sent reads that could not meet their deadline |
+| [1730-start-of-a-surge](1730-start-of-a-surge.md) | Open: reads are late in the first seconds of a surge |

@@ -36,3 +36,5 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [1437-source-that-outlasts-its-transfer](1437-source-that-outlasts-its-transfer.md) | One liar stopped a snapshot transfer forever |
 | [1704-one-timeout-fetched-the-log-twice](1704-one-timeout-fetched-the-log-twice.md) | One late response made a catch-up fetch half of the log twice |
 | [1705-designs-for-a-lost-certified-checkpoint](1705-designs-for-a-lost-certified-checkpoint.md) | Designs for a certified checkpoint that restarts lose (open) |
+| [1874-certified-checkpoint-after-restarts](1874-certified-checkpoint-after-restarts.md) | Restarts leave nobody who serves the certified checkpoint |
+| [1875-installation-before-the-digest-is-synced](1875-installation-before-the-digest-is-synced.md) | A snapshot overwrote a checkpoint whose digest was not synced |

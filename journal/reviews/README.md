@@ -26,3 +26,4 @@ Reviews of code, tests and docs, and the layout of the tree. [The main index](..
 | [1140-shared-mechanisms](1140-shared-mechanisms.md) | Mechanisms that were written more than once |
 | [1306-leads-after-the-fixes](1306-leads-after-the-fixes.md) | Model testers' finds and leads beside the fixes of v0.4.0 |
 | [1751-restored-tests](1751-restored-tests.md) | Tests that had been loosened or deleted |
+| [1907-second-reading-of-ten-known-issues](1907-second-reading-of-ten-known-issues.md) | A second reading of ten known issues of v0.4.0 |

@@ -54,3 +54,9 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1634-repaired-administrator-stays-failing](1634-repaired-administrator-stays-failing.md) | An administrator stays `failing` after its password works again |
 | [1801-reading-a-deleted-key](1801-reading-a-deleted-key.md) | The rotator exposed a deleted value, or ended its password |
 | [1802-login-tests-of-a-refused-administrator](1802-login-tests-of-a-refused-administrator.md) | A repaired administrator stayed `failing` |
+| [1890-single-administrator-with-several-hosts](1890-single-administrator-with-several-hosts.md) | With several hosts, `rotate` left a single administrator's URL invalid |
+| [1891-error-ended-the-wait-for-standbys](1891-error-ended-the-wait-for-standbys.md) | Any error ended the wait for standbys |
+| [1892-request-outlived-its-record](1892-request-outlived-its-record.md) | A waiting `rotate` repeated every earlier rotation after a purge |
+| [1893-deleted-version-below-a-rollback](1893-deleted-version-below-a-rollback.md) | A delete and a rollback of the record cancelled a revocation |
+| [1894-hung-host-in-a-list](1894-hung-host-in-a-list.md) | A hung first host stopped all rotations |
+| [1895-delayed-commit-shortened-the-period](1895-delayed-commit-shortened-the-period.md) | A delayed commit shortened the previous password's period |

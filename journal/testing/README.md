@@ -50,3 +50,5 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1753-growth-toward-a-budget-in-the-soak](1753-growth-toward-a-budget-in-the-soak.md) | The soak took growth toward a budget for a leak |
 | [1754-races-fuzzing-and-runbooks-in-ci](1754-races-fuzzing-and-runbooks-in-ci.md) | CI omitted the servers' races, the fuzzers and the random runbooks |
 | [1871-answers-of-v0.4.0](1871-answers-of-v0.4.0.md) | No fixture held v0.4.0's answers to queries |
+| [1872-guards-without-a-test](1872-guards-without-a-test.md) | Guards of the safety rules that no test needed |
+| [1873-lies-and-checks-of-the-simulator](1873-lies-and-checks-of-the-simulator.md) | The simulator lacked the lies and checks of v0.4.0's halts |
