@@ -38,7 +38,7 @@ type Options struct {
 	OnTrustChange func(*Trust) error
 	// HasDirectReads has no effect.
 	//
-	// Deprecated: Every read goes to all replicas.
+	// Deprecated: Every read is answered directly by a quorum of replicas.
 	HasDirectReads bool
 	// Logger receives failed renewals and lost connections. Nil discards them.
 	Logger *slog.Logger
@@ -74,7 +74,8 @@ type Statistics struct {
 	ForgedRecordCount uint64
 }
 
-// Client holds one connection per replica and a cache of data keys, which all its sessions share.
+// Client holds a connection to a gateway, a channel to each replica through it, and a cache of data keys. All its
+// sessions share those.
 type Client struct {
 	trust    *Trust
 	logger   *slog.Logger

@@ -46,7 +46,8 @@ var (
 // Other errors.
 var (
 	// ErrOutcomeUnknown reports a write that was sent and got no recorded outcome. It may have been
-	// applied, or may still be applied up to two minutes after it was first sent.
+	// applied, or may still be applied. A read that begins two minutes after it was first sent shows its final
+	// outcome, or waits until that is decided.
 	ErrOutcomeUnknown = connpool.ErrOutcomeUnknown
 	// ErrNoQuorum reports that the context ended without a verified answer. A write that returns it
 	// was never sent.
@@ -55,7 +56,7 @@ var (
 	// The client needs the new trust file, and must discard what it has read.
 	ErrHistoryChanged = clientcore.ErrHistoryChanged
 	// ErrDeferred reports that a release up to v0.3.0 recorded the revocation of a member's last key. It takes effect
-	// only when that member installs new keys. Suspend the member to exclude it now.
+	// when that member installs new keys, or at once if the key is revoked again.
 	ErrDeferred = errors.New("revocation deferred: it is the member's last key")
 	// ErrDataKey reports that the issuer gave no usable data key, or that a value does not decrypt.
 	ErrDataKey = errors.New("data key unavailable")

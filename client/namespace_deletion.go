@@ -15,8 +15,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// DeleteNamespace deletes a namespace, or a scope inside one, with all its grants, blocks and data keys. It returns
-// ErrConflict if a key there has not been purged. A company's namespace "default" cannot be deleted.
+// DeleteNamespace deletes a namespace, or a scope inside one, with all its grants and blocks. Its data keys
+// follow after 15 minutes. It returns ErrConflict if a key there has not been purged.
+// A company's namespace "default" cannot be deleted.
 // Under protocol version 1, it returns ErrRateLimited for 10 minutes after a purge of about 30,000 of its keys.
 func (s *Session) DeleteNamespace(ctx context.Context, namespace string) (WriteResult, error) {
 	return s.DeleteNamespaceWithTimeout(ctx, namespace, 0)

@@ -28,7 +28,7 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "List who wrote, granted, rotated and revoked what",
 		Long: `Print, as JSON lines and oldest first, the changes that your company made or that concern it. Each
-line is verified against a quorum. This needs an operator.
+line is verified against a quorum. This needs an operator or the permission audit.
 
 Replicas delete the oldest entries at their disk budget. To keep them, append to a file regularly:
 --from-index continues after the file's last line, and --anchored ends where the file stays verifiable.
@@ -119,10 +119,12 @@ func newAuditReadsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reads",
 		Short: "List who read what, according to each replica",
-		Long: `Print, as JSON lines, the reads by your company's identities and of its keys. This needs an operator.
+		Long: `Print, as JSON lines, the reads by your company's identities and of its keys.
+This needs an operator or the permission audit.
 
-Each replica records the reads that it answers, so one read appears once for each of at least a quorum
-of replicas. A line is that replica's own statement. The action "gap" marks records that it dropped or deleted.
+Each replica records the reads that it answers, so one read appears once for each correct member
+of a quorum, or more often. A line is that replica's own statement.
+The action "gap" marks records that it dropped or deleted.
 Replicas that fail are named on standard error, and the exit status is then 1.`,
 		Example: "  heptad audit reads --since 1h --prefix org1/default/database-password\n  heptad audit reads --replica org1",
 		Args:    cobra.NoArgs,

@@ -56,8 +56,8 @@ func newCreateBackupCommand() *cobra.Command {
 		Use:   "create FILE",
 		Short: "Write a backup that a quorum certifies",
 		Long: `Have every replica take a checkpoint now, collect a quorum's signatures on it, and stream it from
-your company's replica into FILE, which must not exist. It needs an operator. The cluster keeps serving.
---timeout applies to the signatures and to the wait for each next chunk.`,
+your company's replica into FILE, which must not exist. It needs an operator or the permission backup.
+The cluster keeps serving. --timeout applies to the signatures and to the wait for each next chunk.`,
 		Example: "  heptad backup create monday.backup",
 		Args:    requireOutputArgument,
 	}

@@ -76,8 +76,8 @@ func newDeleteNamespaceCommand() *cobra.Command {
 	return newSessionCommand(&cobra.Command{
 		Use:   "delete COMPANY/NAMESPACE",
 		Short: "Delete an empty namespace with its grants and data keys",
-		Long: "Delete a namespace, or the scope of a prefix or key inside one, with its grants, blocks and data keys.\n" +
-			"Purge its keys first.",
+		Long: "Delete a namespace, or the scope of a prefix or key inside one, with its grants and blocks.\n" +
+			"Its data keys follow after 15 minutes. Purge its secrets first.",
 		Example: "  heptad namespace delete org1/payments",
 		Args:    cobra.ExactArgs(1),
 	}, func(_ context.Context, session *client.Session, call *invocation) error {
