@@ -18,7 +18,7 @@ A model reviewer listed them. Another model checked each against the journal, th
 | 12 | Agents exhaust a low quota | Partly fixed (1829). Listed: `TestPollsOfSeveralAgentsStayWithinQuota` |
 | 13 | Skewed clocks | Listed: `TestByzantinePrimaryStallsWritesBrieflyBesideSkewedClocks` |
 | 14 | 256 revoked CAs | Displacement is fixed under protocol version 2 (1575). Listed: `TestStolenOperatorKeyCannotUnlistRevokedAuthorityUnderProtocolVersion1` |
-| 15 | No refusal while frames expire | Listed: `TestHopelessBacklogIsRefusedWhileEveryFrameExpires` |
+| 15 | No refusal while frames expire | Fixed (1721): `TestHopelessBacklogIsRefusedWhileEveryFrameExpires` |
 | 16 | Unexplained results | The two delays on real processes are now named in the README, without a test. The bypass of 1.96 s met its limit. The six scripts failed under a change that was not kept, which was not examined |
 
 ## Promises that had been narrowed
