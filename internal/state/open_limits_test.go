@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,11 +11,23 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// putAfterRestore returns the first version of testKey in a restored cluster.
+func (f *fixture) putAfterRestore() uint64 {
+	f.machine.genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: f.now.UnixNano()}}}
+	return f.applyOperations(buildPut(testKey, "x")).Operations[0].Version
+}
+
 // A restore must skip every number that the lost history may have used, and a day of that can exceed 31 bits.
+func TestVersionAfterRestoreFits32Bits(t *testing.T) {
+	version := newFixture(t).putAfterRestore()
+	knownbugtest.ExpectFailure(t, `^"\d{16}" is not less than or equal`, func(t require.TestingT) {
+		require.LessOrEqual(t, version, uint64(math.MaxInt32))
+	})
+}
+
 func TestVersionAfterRestoreMatchesNoLostVersion(t *testing.T) {
 	f := newFixture(t)
-	f.machine.genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: f.now.UnixNano()}}}
-	version := f.applyOperations(buildPut(testKey, "x")).Operations[0].Version
+	version := f.putAfterRestore()
 	require.Greater(t, version, uint64(f.now.UnixMicro()))
 	put := buildPut(testKey, "y")
 	for _, staleVersion := range []uint64{1, uint64(uint32(version))} { // The second is truncated to 32 bits.

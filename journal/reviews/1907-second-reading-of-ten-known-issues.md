@@ -2,7 +2,7 @@
 
 A model reviewer had argued that the brief permits seven of them, and that three have no safe fix. Another model checked each argument against the brief. Rows are those of v0.4.0's list.
 
-## Permitted, and now limits
+## Judged permitted
 
 | Row | Argument | Test |
 |---|---|---|
@@ -13,6 +13,14 @@ A model reviewer had argued that the brief permits seven of them, and that three
 | 25, 16 digits | The brief has no 32-bit versions, and a restore follows more faults than it tolerates. Dense numbers would let a compare-and-swap from the lost history succeed | `TestVersionAfterRestoreMatchesNoLostVersion` |
 
 The first three keep their scenarios, and now require the wait, and the right answer within 3 or 5 s of the repair.
+
+**A third model, as reviewer, disagreed on three of these.** They are known issues again, and their expected failures run beside the tests above. Rows 2 and 23 stay limits.
+
+| Row | Why | Test |
+|---|---|---|
+| 6 | Only f of the new list are down, and the manual promised that the cluster keeps serving throughout. A failed attempt (227) justifies an open issue, not its deletion | `TestHandOverFinishesWithoutTheReplacedMember` |
+| 7 | The argument covers at most f voters. Since 1702, the replica also waits with f+1 of six, or two of five | `TestReturningReplicaFollowsListsThatItsVotersHaveLeft` |
+| 25 | A Vault client such as Spring Vault still breaks after a restore. The argument checked only the brief, while for rows 1, 3 and 9 it counted the manual too | `TestVersionAfterRestoreFits32Bits` |
 
 ## No safe fix, but a promise of the manual is broken
 

@@ -10,8 +10,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func TestHandOverBesideMoreThanFaultCountStoppedVotersWaitsForOne(t *testing.T) {
-	const down, replaced, added = 2, 3, 4
+// stopReplacedMemberDuringHandOver requires added to be the first spare of a cluster of four.
+func stopReplacedMemberDuringHandOver(t *testing.T, down, replaced, added int) *Simulation {
 	options := DefaultOptions(4)
 	options.SpareCount = 1
 	s := startClusterWithOptions(t, options)
@@ -26,6 +26,20 @@ func TestHandOverBesideMoreThanFaultCountStoppedVotersWaitsForOne(t *testing.T) 
 	s.Kill(replaced)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.Equal(t, s.GetCommittedSequence(), s.GetStatus(added).ExecutedSequence)
+	return s
+}
+
+func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
+	const down, replaced, added = 2, 3, 4
+	s := stopReplacedMemberDuringHandOver(t, down, replaced, added)
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
+		require.True(t, s.GetStatus(0).Epoch.IsVoter(added))
+	})
+}
+
+func TestHandOverBesideMoreThanFaultCountStoppedVotersWaitsForOne(t *testing.T) {
+	const down, replaced, added = 2, 3, 4
+	s := stopReplacedMemberDuringHandOver(t, down, replaced, added)
 	write := s.Put(0)
 	require.NoError(t, s.RunFor(2*time.Second))
 	require.False(t, write.IsDone, "the previous list may still have a quorum")
@@ -36,8 +50,8 @@ func TestHandOverBesideMoreThanFaultCountStoppedVotersWaitsForOne(t *testing.T) 
 	requireVersion(t, s, 0, 2)
 }
 
-func TestReturningReplicaWhoseVotersHaveLeftJoinsAfterRestart(t *testing.T) {
-	const returning = 4
+// addReturningReplicaWhoseVotersHaveLeft requires returning to be the last of five members.
+func addReturningReplicaWhoseVotersHaveLeft(t *testing.T, returning int) *Simulation {
 	options := DefaultOptions(5)
 	options.SpareCount = 3
 	s := startClusterWithOptions(t, options)
@@ -56,6 +70,20 @@ func TestReturningReplicaWhoseVotersHaveLeftJoinsAfterRestart(t *testing.T) {
 	s.AddMember(returning, -1)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.True(t, running.isRunning())
+	return s
+}
+
+func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
+	const returning = 4
+	s := addReturningReplicaWhoseVotersHaveLeft(t, returning)
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
+		require.True(t, s.ledger.getLatestEpoch().IsVoter(returning))
+	})
+}
+
+func TestReturningReplicaWhoseVotersHaveLeftJoinsAfterRestart(t *testing.T) {
+	const returning = 4
+	s := addReturningReplicaWhoseVotersHaveLeft(t, returning)
 	require.True(t, s.ledger.getLatestEpoch().IsCandidate(returning), "one voter's report must not suffice")
 	requireVersion(t, s, 0, 4)
 	requireSavedPut(t, s, 0)
