@@ -9,3 +9,6 @@ So the verdict was negative with or without a leak.
 
 **Test.** `TestFlatnessTellsLeakFromGrowthTowardBudget`, on synthetic samples, and `TestSampleResourcesSeparatesAuditFiles`.
 `TestFlatnessIgnoresEarlyGrowthAndSpikes` has the same expectations, but its samples now span two hours. No soak of an hour has run with the new check.
+
+**Review.** A model reviewer found that an hour at the failing soak's load cannot reach those budgets, so a leak in the audit logs passed as flat. Such a trend is now flat only by the 5% rule, and is reported as not checked while it grows below its budget.
+To check it, the soak needs an audit budget that it reaches in its first third. That is not built.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/testing/harness/monitor"
@@ -55,15 +56,18 @@ type Trend struct {
 	Measure string   `json:"measure"`
 	Earlier *float64 `json:"earlier"`
 	Later   *float64 `json:"later"`
-	// Budget is nil unless the measure may grow up to it. Such a measure is flat if no sample exceeds it.
+	// Budget is nil unless the measure may grow up to it. Such a measure is not flat if any sample exceeds it.
 	Budget *float64 `json:"budget,omitempty"`
 	IsFlat bool     `json:"is_flat"`
+	// IsUnchecked reports that the measure still grows below Budget, so that the run cannot detect a leak in it.
+	IsUnchecked bool `json:"is_unchecked,omitempty"`
 }
 
-// Flatness is the verdict of a soak.
+// Flatness is the verdict of a soak. IsFlat covers every trend but those of UncheckedMeasures.
 type Flatness struct {
-	IsFlat bool    `json:"is_flat"`
-	Trends []Trend `json:"trends"`
+	IsFlat            bool     `json:"is_flat"`
+	UncheckedMeasures []string `json:"unchecked_measures,omitempty"`
+	Trends            []Trend  `json:"trends"`
 }
 
 // ConvertToMiB converts a number of bytes.
@@ -118,9 +122,10 @@ func (r *Report) addAuditTrends() {
 	}
 	addBudget := func(measure string, budget float64, getValue func(monitor.Resources) float64) {
 		getMaximum := selectMaximum(getValue)
-		trend := computeTrend(measure, r.Resources, len(r.Resources)/6, getMaximum, 0)
+		trend := computeTrend(measure, r.Resources, len(r.Resources)/6, getMaximum, maxResourceGrowth)
 		trend.Budget = &budget
-		trend.IsFlat = !slices.ContainsFunc(r.Resources, func(s ResourceSample) bool { return getMaximum(s) > budget })
+		isInBudget := !slices.ContainsFunc(r.Resources, func(s ResourceSample) bool { return getMaximum(s) > budget })
+		trend.IsFlat, trend.IsUnchecked = isInBudget && trend.IsFlat, isInBudget && !trend.IsFlat
 		r.Flatness.addTrend(trend)
 	}
 	addBudget("audit_disk_mib", auditBudgetMiB, func(replica monitor.Resources) float64 {
@@ -133,7 +138,10 @@ func (r *Report) addAuditTrends() {
 }
 
 func (f *Flatness) addTrend(trend Trend) {
-	f.Trends, f.IsFlat = append(f.Trends, trend), f.IsFlat && trend.IsFlat
+	f.Trends, f.IsFlat = append(f.Trends, trend), f.IsFlat && (trend.IsFlat || trend.IsUnchecked)
+	if trend.IsUnchecked {
+		f.UncheckedMeasures = append(f.UncheckedMeasures, trend.Measure)
+	}
 }
 
 // computeTrend takes samples at equal intervals. Medians ignore faults and the cycles of garbage collection.
@@ -171,6 +179,9 @@ func (r *Report) writeResources(output io.Writer) {
 		return
 	}
 	fmt.Fprintf(output, "flat: %t\n", r.Flatness.IsFlat)
+	if measures := r.Flatness.UncheckedMeasures; len(measures) > 0 {
+		fmt.Fprintf(output, "not checked, because still growing below the budget: %s\n", strings.Join(measures, ", "))
+	}
 	for _, trend := range r.Flatness.Trends {
 		fmt.Fprintf(output, "  %-26s %9s %9s  budget: %9s  flat: %t\n",
 			trend.Measure, formatNumber(trend.Earlier), formatNumber(trend.Later), formatNumber(trend.Budget), trend.IsFlat)

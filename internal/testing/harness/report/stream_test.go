@@ -61,7 +61,7 @@ func TestFlatnessIgnoresEarlyGrowthAndSpikes(t *testing.T) {
 		slices.DeleteFunc(built.Flatness.Trends, func(trend Trend) bool { return trend.IsFlat }))
 }
 
-// listGrowingMeasures samples one replica once a minute.
+// listGrowingMeasures samples one replica once a minute. It marks each unchecked measure with a question mark.
 func listGrowingMeasures(minuteCount int, getResources func(minute int) monitor.Resources) (measures []string) {
 	built, latency := &Report{}, Latency{P50Ms: new(1.0), P99Ms: new(2.0)}
 	for minute := range minuteCount + 1 {
@@ -71,7 +71,9 @@ func listGrowingMeasures(minuteCount int, getResources func(minute int) monitor.
 	}
 	built.AddFlatness()
 	for _, trend := range built.Flatness.Trends {
-		if !trend.IsFlat {
+		if slices.Contains(built.Flatness.UncheckedMeasures, trend.Measure) {
+			measures = append(measures, trend.Measure+"?")
+		} else if !trend.IsFlat {
 			measures = append(measures, trend.Measure)
 		}
 	}
@@ -86,10 +88,12 @@ func TestFlatnessTellsLeakFromGrowthTowardBudget(t *testing.T) {
 		growth           rates
 		expectedMeasures []string
 	}{
-		"audit logs below their budgets": {60, rates{auditMiB: 6, auditFileCount: 1}, nil},
-		"the same in 90 minutes":         {90, rates{auditMiB: 6}, nil},
-		"fewer than three passes":        {50, rates{}, []string{"replica_disk_mib"}},
-		"leak in the state":              {60, rates{stateMiB: 1, auditMiB: 6}, []string{"replica_disk_mib"}},
+		"audit logs below their budgets": {60, rates{auditMiB: 6, auditFileCount: 1},
+			[]string{"audit_disk_mib?", "audit_file_descriptors?"}},
+		"the same in 90 minutes":  {90, rates{auditMiB: 6}, []string{"audit_disk_mib?"}},
+		"fewer than three passes": {50, rates{}, []string{"replica_disk_mib"}},
+		"leak in the state": {60, rates{stateMiB: 1, auditMiB: 6},
+			[]string{"replica_disk_mib", "audit_disk_mib?"}},
 		"leak of sockets":                {60, rates{socketCount: 1}, []string{"replica_file_descriptors"}},
 		"audit logs above their budgets": {60, rates{auditMiB: 40}, []string{"audit_disk_mib"}},
 		"leak of audit files":            {60, rates{auditFileCount: 2}, []string{"audit_file_descriptors"}},
