@@ -61,9 +61,11 @@ func TestSurgeOfManyHostsKeepsGoodputFromItsStart(t *testing.T) {
 	t.Parallel()
 	s, saturation := startScaledFleet(t)
 	offerCheckedLoad(t, s, saturation/2, time.Second, onTimeLatency)
-	offerCheckedLoad(t, s, 3*saturation, time.Second/2, onTimeLatency)
+	start := offerCheckedLoad(t, s, 3*saturation, time.Second/2, onTimeLatency)
 	onset := offerCheckedLoad(t, s, 3*saturation, time.Second, onTimeLatency)
 	offerCheckedLoad(t, s, 3*saturation, onTimeLatency, onTimeLatency)
+	// No read of onset is on time, so start bounds the bug's beginning, and TestSurgeOfManyHostsKeepsGoodput its end.
+	require.Greater(t, start.onTimeReadCount, 150)
 	knownbugtest.ExpectFailure(t, `is not greater than "654"`, func(t require.TestingT) {
 		require.Greater(t, onset.onTimeReadCount, saturation*10/11*9/10)
 	})
