@@ -63,6 +63,28 @@ func TestDeletionAfterManyPurgesSucceeds(t *testing.T) {
 	require.Empty(t, c.describeNamespace(owner, purgedNamespace, ""))
 }
 
+func TestDeletionAfterManyPurgesSucceedsBesideAnotherOne(t *testing.T) {
+	t.Parallel()
+	const otherNamespace = "org1/other"
+	c := startCluster(t)
+	owner := c.openOperator(0)
+	c.purgeManyKeys(owner)
+	c.requireWritten(owner.CreateNamespace(c.ctx, otherNamespace))
+	// A step of the other namespace's deletion runs between any two writes.
+	check := &wire.Operation_DeleteScope{DeleteScope: &wire.DeleteScope{Scope: otherNamespace, ChecksKeysOnly: true}}
+	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+		if request.GetWrite() != nil {
+			step := c.signOperation(c.Companies[0].Operator, &wire.Operation{Kind: check})
+			assert.NoError(t, c.ExecuteBlock(time.Second/4, step))
+		}
+		return reply
+	}, 0, 1, 2, 3)
+	_, err := owner.DeleteNamespace(c.ctx, purgedNamespace)
+	knownbugtest.ExpectFailure(t, `too many of its keys were purged recently`, func(t require.TestingT) {
+		require.NoError(t, err)
+	})
+}
+
 func TestDeletionAfterManyPurgesSucceedsUnderProtocolVersion1(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)

@@ -49,6 +49,25 @@ func TestExpiryIsLoggedBesideBacklogOfAnotherCompanyUnderProtocolVersion1(t *tes
 	knownbugtest.ExpectFailure(t, "expected: 1 actual : 0", func(t require.TestingT) { require.Equal(t, 1, changeCount) })
 }
 
+func TestExpiryIsLoggedBesideBacklogOfSameCompany(t *testing.T) {
+	const key = "org1/other/password"
+	f := newFixture(t)
+	expiryTime := f.now.Add(time.Minute)
+	f.applyInBatches(10_000, 500, func(index int) *wire.Operation {
+		return f.buildExpiringPut(buildIndexedKey(index), expiryTime.Sub(f.now)-time.Second)
+	})
+	f.applyOperations(buildCreateNamespace("org1/other"))
+	f.installDataKey(f.owner, "org1/other")
+	sequence := f.applyOperations(f.buildExpiringPut(key, expiryTime.Sub(f.now))).Sequence
+	f.advanceTime(time.Minute)
+	kinds := f.listChangeKinds(key, sequence+1)
+	for range 10 {
+		f.executeBlock()
+	}
+	require.Len(t, f.listChangeKinds(key, sequence+1), 1)
+	knownbugtest.ExpectFailure(t, `should have 1 item.*but has 0`, func(t require.TestingT) { require.Len(t, kinds, 1) })
+}
+
 func TestCompaniesShareOneBudgetOfTimers(t *testing.T) {
 	const keyCount = 3000
 	f := newFixture(t)

@@ -13,7 +13,8 @@ import (
 
 // putAfterRestore returns the first version of testKey in a restored cluster.
 func (f *fixture) putAfterRestore() uint64 {
-	f.machine.genesis.Restore = &membership.Restore{Plan: &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: f.now.UnixNano()}}}
+	plan := &membership.RestorePlan{RestorePlan: &wire.RestorePlan{TimeNs: f.now.UnixNano()}}
+	f.machine.genesis.Restore = &membership.Restore{Plan: plan}
 	return f.applyOperations(buildPut(testKey, "x")).Operations[0].Version
 }
 

@@ -13,3 +13,5 @@ A model tester's lead from reading, shown on real processes by the check of 1832
 **Test.** `TestLargeListsOfManyWorkloadsTakeTurns`, which fails without the fix.
 
 **Cost.** Such lists take turns. Two workloads that do not read their responses get the others' large lists refused with 503, for up to 10 minutes.
+
+**Known issue,** listed after a review. `TestLargeListSucceedsBesideUnreadResponses` shows that cost. No fix was tried.

@@ -16,3 +16,5 @@ The agent then peaked at 598 to 1,405 MiB in three runs. Three such subscription
 **Cost.** A backlog is read twice. If access ends during one, the subscription closes instead of omitting those changes.
 
 **Still open.** Each subscription can hold two batches, so many workloads together can still take gigabytes.
+
+**Known issue,** listed after a review. `TestManySubscriptionsShareOneBudgetOfBatches`: 200 subscriptions with one batch each hold 107 MiB. No fix was tried.

@@ -14,3 +14,5 @@ Earlier timers are not moved: they fire where they are, and a cancellation delet
 **Cost.** A block can spend 24,000 units on timers instead of 12,000, if both budgets are used. Each cancellation writes a second deletion. The head record has one more cursor per company.
 
 **Still open.** Timers from before the switch share their table. A workload's backlog still delays its own company's expiries, and after an outage of over two minutes, the timers that remove data pass through one shared table.
+
+**Known issue,** listed after a review. `TestExpiryIsLoggedBesideBacklogOfSameCompany` shows the delay within one company. No fix was tried.

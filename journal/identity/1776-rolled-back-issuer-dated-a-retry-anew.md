@@ -11,3 +11,5 @@
 **Cost.** Two records per token in the log, so the least quota of 16 MiB holds about 20,000. If an issuer is killed between the log's write and its own, a cutoff since the token's creation covers the retry. A token that v0.4.0 spent has no marker.
 
 **Tests.** `TestRepeatedEnrollmentKeepsItsFirstIssuanceTimeAfterRollback` fails without the fix. `TestFirstEnrollmentAfterRestartIsDatedFromItsIssuance` excludes the rejected design.
+
+**Known issue,** listed after a review. `TestEnrollmentOfEarlierReleaseKeepsItsFirstIssuanceTimeAfterRollback` removes the marker, and the repetition is dated anew. No fix was tried.

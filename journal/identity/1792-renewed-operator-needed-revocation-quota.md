@@ -11,3 +11,5 @@
 **Cost.** One public file.
 
 **Test.** `TestReissueSchedulesRootSignedCertificateOfRenewedOperator`, which fails without the fix.
+
+**Known issue,** listed after a review. `TestReissueNeedsNoQuotaForRenewedOperatorOfEarlierRelease` shows the limit. No fix was tried.

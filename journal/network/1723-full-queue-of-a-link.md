@@ -9,3 +9,5 @@ but only if every quorum needs one of those links, so f slow members pause nobod
 `TestOneStalledLinkPausesNoHost` covers the slow member. The delay of other writes beside 128 hosts, which first showed this, was not measured again.
 
 **Cost.** A paused host's other requests wait too. The links of up to f slow members still drop, and so does one with over about 1,200 large messages at once.
+
+**Known issue,** listed after a review. The delay stays listed, without a test, until it is measured again.

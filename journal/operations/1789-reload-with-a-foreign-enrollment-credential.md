@@ -9,3 +9,5 @@
 **Limit.** A credential of the right role and company that the issuer does not know still makes the replica wait. That is also the state in which a reissue waits for the issuer's restart. A further reload ends it.
 
 **Test.** The subtest `foreign enrollment credential` of `TestReloadWithUnusableFilesEndsNoServer`, which fails without the fix.
+
+**Known issue,** listed after a review. `testReloadWithUnknownEnrollmentCredentialFallsBack` shows the limit on real processes, and that a further reload ends it. No fix was tried.

@@ -20,3 +20,5 @@ The last row exceeds the 256 MiB that a replica holds for one identity, and the 
 **Tests.** `TestBacklogBeyondTheQueueIsSentOnce` and `TestMovingBacklogOutlastsTheReplicasTimeout`. Both fail without the fix.
 
 **Cost.** A write that a replica never sees executed holds its identity's quota for up to 60 s instead of 10 s.
+
+**Known issue,** listed after a review. `TestBacklogOfOverOneMinuteIsSentOnce` exceeds the 60 s with slower execution instead of more data: 40 writes cause 13 resends. With 2 s of execution latency, 30 writes caused 52 resends and three suspicions of a primary.

@@ -12,3 +12,5 @@ Replicas are unchanged. Every floor is still from after the read's start, which 
 **Test.** `TestChangingKeyIsReadableBesideRepliesSlowerThanHistory`, which fails without the fix.
 
 **Cost.** The read takes two round trips of the slow member, and is charged twice at the others. It still fails if the requests take over 2 s to arrive as well.
+
+**Known issue,** listed after a review. `TestChangingKeyIsReadableBesideLinkThatIsSlowInBothDirections` has 2.2 s each way, and gets no result in 30 s. With 2.1 s each way, the read took 16 to 17 s. At 2.2 s, the first read of a key that does not change took 17 s too, and the next 4.4 s.

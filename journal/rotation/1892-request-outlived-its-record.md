@@ -14,3 +14,5 @@
 **Tests.** `TestInvariantsHoldWhileOperatorChangesStore` has waiting commands and purges, and bounds the due rotations. `TestCommandEngine/DiscardedRecordRepeatsNoRotation`, `TestServerSetups/redis/DestroyedRecord`. Each fails without its fix.
 
 **Cost.** None.
+
+**Known issue,** listed after a review. `TestRolledBackRecordFulfillsNoRequest` shows the case that is not covered, on `Request` alone. No fix was tried: a generation cannot tell that rollback from the rotations of another process.

@@ -15,3 +15,5 @@ The client does this only after a refusal for too much work. The checks change n
 **Tests.** `TestDeletionAfterManyPurgesSucceeds`, `TestEmptyRangeHidesNoKey`.
 
 **Cost.** One refused attempt, and one write per 15,000 tombstones.
+
+**Known issue,** listed after a review. `TestDeletionAfterManyPurgesSucceedsBesideAnotherOne` shows the failure of concurrent deletions. No fix was tried.

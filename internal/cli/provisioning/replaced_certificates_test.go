@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // reissueWithPolicy returns the PEM of the chains that it has replaced, and of those that are pending afterwards.
@@ -90,9 +91,8 @@ func TestPendingRevocationOfCredentialInServiceIsRefused(t *testing.T) {
 	require.Equal(t, 2, pendingCount)
 }
 
-// Only a certificate that the root has signed is exempt from the quota of revocations, which a thief can fill.
-func TestReissueSchedulesRootSignedCertificateOfRenewedOperator(t *testing.T) {
-	directory := filepath.Dir(createCompanies(t)[0])
+// renewOperator returns the PEM of the chain that it has replaced in directory.
+func renewOperator(t *testing.T, directory string) string {
 	operatorPath := filepath.Join(directory, OperatorFile)
 	original, err := config.LoadKeyPair(operatorPath)
 	require.NoError(t, err)
@@ -103,6 +103,24 @@ func TestReissueSchedulesRootSignedCertificateOfRenewedOperator(t *testing.T) {
 	renewed, err := issuer.Renew(original.Chain, publicKey, pki.NewValidity(time.Now(), time.Hour, 0))
 	require.NoError(t, err)
 	require.NoError(t, config.SaveKeyPair(operatorPath, pki.KeyPair{PrivateKey: privateKey, Chain: renewed}))
+	return string(pki.EncodeChain(original.Chain))
+}
+
+// Only a certificate that the root has signed is exempt from the quota of revocations, which a thief can fill.
+func TestReissueSchedulesRootSignedCertificateOfRenewedOperator(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	original := renewOperator(t, directory)
 	replaced, pending := reissueWithPolicy(t, directory, RevokeReplaced)
-	require.Equal(t, []string{replaced[0], string(pki.EncodeChain(original.Chain))}, pending)
+	require.Equal(t, []string{replaced[0], original}, pending)
+}
+
+func TestReissueNeedsNoQuotaForRenewedOperatorOfEarlierRelease(t *testing.T) {
+	directory := filepath.Dir(createCompanies(t)[0])
+	require.NoError(t, os.Remove(filepath.Join(directory, OperatorCertificateFile))) // v0.4.0 wrote none.
+	original := renewOperator(t, directory)
+	_, pending := reissueWithPolicy(t, directory, RevokeReplaced)
+	require.Len(t, pending, 2)
+	knownbugtest.ExpectFailure(t, `expected the certificate that the root has signed`, func(t require.TestingT) {
+		require.True(t, pending[1] == original, "expected the certificate that the root has signed")
+	})
 }

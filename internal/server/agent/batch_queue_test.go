@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // listTestChanges yields a log of 1,000 changes with long keys in the block with sequence number 1.
@@ -50,6 +51,23 @@ func TestWaitingWatchesHoldNoBatches(t *testing.T) {
 			assert.True(t, slices.Equal(expected, <-queue.batches))
 		}
 		watches.Wait()
+	})
+}
+
+func TestManySubscriptionsShareOneBudgetOfBatches(t *testing.T) {
+	const subscriptionCount = 200
+	initialBytes := MeasureLiveHeapBytes()
+	var growthMiB int64
+	synctest.Test(t, func(t *testing.T) {
+		for range subscriptionCount { // No subscriber takes its batch before the context ends.
+			go func() { _ = newBatchQueue(nil).sendBatch(t.Context(), buildTestBatch(t), listTestChanges) }()
+		}
+		synctest.Wait()
+		growthMiB = (MeasureLiveHeapBytes() - initialBytes) >> 20
+	})
+	require.Less(t, growthMiB, int64(subscriptionCount), "expected at most two batches per subscription")
+	knownbugtest.ExpectFailure(t, `is not less than "50"`, func(t require.TestingT) {
+		require.Less(t, growthMiB, int64(50))
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // Each list takes longer than the agent's timeout after it has exceeded its workload's budget.
@@ -53,5 +54,28 @@ func TestLargeListsOfManyWorkloadsTakeTurns(t *testing.T) {
 		lists.Wait()
 		require.Equal(t, maxLargeListCount, peakCount)
 		require.True(t, a.largeLists.semaphore.TryAcquire(maxLargeListCount), "a permit was not released")
+	})
+}
+
+// A call keeps its permit until its response is sent, which a workload that does not read delays.
+func TestLargeListSucceedsBesideUnreadResponses(t *testing.T) {
+	name := strings.Repeat("a", client.MaxKeyBytes)
+	names := func(yield func(string, error) bool) {
+		for index := 0; index < maxWorkloadBytes/len(name)+100 && yield(name, nil); index++ {
+		}
+	}
+	var err error
+	synctest.Test(t, func(t *testing.T) {
+		a := &Agent{config: Config{Timeout: time.Second}, bytes: newFairQueue(maxAgentBytes)}
+		a.largeLists = newFairQueue(maxLargeListCount)
+		for range maxLargeListCount + 1 {
+			require.NoError(t, err)
+			c := &call{agent: a, token: &token{workload: &workload{budget: newWorkloadBudget()}}}
+			c.request = httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+			_, err = c.buildNameList(names, "", 0)
+		}
+	})
+	knownbugtest.ExpectFailure(t, `no earlier request in the agent's queue succeeded`, func(t require.TestingT) {
+		require.NoError(t, err)
 	})
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A later first issuance would escape a cutoff of revoke-issued-before between the two enrollments.
@@ -47,6 +49,28 @@ func TestRepeatedEnrollmentKeepsItsFirstIssuanceTimeAfterRollback(t *testing.T) 
 	require.LessOrEqual(t, second.Identity.FirstIssuedUnix, first.Identity.FirstIssuedUnix)
 	require.InDelta(t, first.Identity.FirstIssuedUnix, second.Identity.FirstIssuedUnix, 60,
 		"expected the token's creation time, which no earlier cutoff covers")
+}
+
+func TestEnrollmentOfEarlierReleaseKeepsItsFirstIssuanceTimeAfterRollback(t *testing.T) {
+	f := newFixture(t)
+	token, signer := f.createToken("web", time.Hour), f.generateSigner()
+	id, _, err := verifyUnboundToken(f.service.tokens, token, time.Now())
+	require.NoError(t, err)
+	snapshot := f.disk.CrashClone(vfs.CrashCloneCfg{})
+	first, err := f.caller.Enroll(t.Context(), token, signer)
+	require.NoError(t, err)
+	markerID := spendAttempt{}.buildOperations(id)[1].GetSpendToken().TokenId
+	_, hadMarker := f.spentTokens.LoadAndDelete(string(markerID)) // v0.4.0 spent none.
+	require.True(t, hadMarker)
+	f.stopService()
+	f.disk = snapshot
+	f.startService(maxConnectionCount)
+	time.Sleep(time.Second) // The resolution of a certificate's times.
+	second, err := f.caller.Enroll(t.Context(), token, signer)
+	require.NoError(t, err)
+	knownbugtest.ExpectFailure(t, `^"\d{10}" is not less than or equal to "\d{10}"`, func(t require.TestingT) {
+		require.LessOrEqual(t, second.Identity.FirstIssuedUnix, first.Identity.FirstIssuedUnix)
+	})
 }
 
 // A cutoff between a token's creation and its first use must not cover the enrollment.

@@ -88,3 +88,29 @@ func TestReplacementCompletesBesideFaultCountStoppedVoters(t *testing.T) {
 		require.True(t, s.ledger.getLatestEpoch().IsVoter(added))
 	})
 }
+
+// Members 4 and 5 stop after the client's check of a removal's last approval. Each hand-over counts one ended voter.
+func TestRemovalAndPendingReplacementLeaveFirstListNoQuorum(t *testing.T) {
+	const removed, replaced, added = 7, 8, 9
+	s := startClusterWithSpare(t, 9)
+	lagging := []int{4, 5}
+	_, connectCandidate := dropMessages(s, func(packet Packet) bool {
+		return packet.From == added || packet.To == added
+	})
+	s.AddMember(added, replaced)
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsCandidate(added) })
+	requireSavedPut(t, s, 0)
+	firstList := s.ledger.getLatestEpoch().MemberList
+	s.RemoveMember(removed)
+	for _, member := range lagging {
+		s.Kill(member)
+	}
+	waitUntil(t, s, func() bool { return !s.ledger.getLatestEpoch().IsVoter(removed) })
+	connectCandidate()
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
+	requireSavedPut(t, s, 0)
+	voterCount := firstList.CountPossibleVoters(lagging, s.ledger.getLatestEpoch().MemberList)
+	knownbugtest.ExpectFailure(t, `^"6" is not less than "6"`, func(t require.TestingT) {
+		require.Less(t, voterCount, firstList.GetQuorumSize())
+	})
+}

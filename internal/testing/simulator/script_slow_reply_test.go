@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func delaySentMessages(s *Simulation, sender *socket, delay time.Duration) {
@@ -16,6 +18,18 @@ func delaySentMessages(s *Simulation, sender *socket, delay time.Duration) {
 
 // The slow member has the highest floor. When its answer arrives, that state has left the others' history.
 func TestChangingKeyIsReadableBesideRepliesSlowerThanHistory(t *testing.T) {
+	require.NotNil(t, readChangingKeyBesideSlowReplies(t, 300*time.Millisecond, 10*time.Second).Result)
+}
+
+func TestChangingKeyIsReadableBesideLinkThatIsSlowInBothDirections(t *testing.T) {
+	read := readChangingKeyBesideSlowReplies(t, 2200*time.Millisecond, 30*time.Second)
+	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
+		require.NotNil(t, read.Result)
+	})
+}
+
+// readChangingKeyBesideSlowReplies delays the requests to a member that the quorum needs by requestDelay.
+func readChangingKeyBesideSlowReplies(t *testing.T, requestDelay, readTimeout time.Duration) *Read {
 	const slow, down = 2, 3
 	options := DefaultOptions(4)
 	options.Gateways.SeparateCount = 0
@@ -29,14 +43,14 @@ func TestChangingKeyIsReadableBesideRepliesSlowerThanHistory(t *testing.T) {
 	require.NoError(t, s.RunFor(2*redialInterval))
 	readKey := func(key int) *Read {
 		read := s.startRead(reader, buildGet(key))
-		require.NoError(t, s.RunFor(10*time.Second))
+		require.NoError(t, s.RunFor(readTimeout))
 		return read
 	}
 	require.NotNil(t, readKey(0).Result) // It connects the reader.
 	link := s.gateways[0].running.links[slow].socket
-	delaySentMessages(s, link, 300*time.Millisecond)
+	delaySentMessages(s, link, requestDelay)
 	delaySentMessages(s, link.peer, 2200*time.Millisecond)
 	s.scheduleEvery(100*time.Millisecond, func() { s.Put(0) })
 	require.NotNil(t, readKey(1).Result)
-	require.NotNil(t, readKey(0).Result)
+	return readKey(0)
 }

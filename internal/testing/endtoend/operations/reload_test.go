@@ -1,6 +1,7 @@
 package operations_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"os"
 	"os/exec"
@@ -9,14 +10,20 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
+
+var enrollmentFieldPattern = regexp.MustCompile(`(?m)^enrollment_credential_file = .*`)
 
 // sendHangup waits until the process has logged expectedMessages in this order.
 func sendHangup(t *testing.T, processID int, logPath string, expectedMessages ...string) {
@@ -86,10 +93,10 @@ func TestReloadWithUnusableFilesEndsNoServer(t *testing.T) {
 		process := company.Replica
 		original, err := os.ReadFile(process.ConfigPath)
 		require.NoError(t, err)
-		fieldPattern := regexp.MustCompile(`(?m)^enrollment_credential_file = .*`)
 		foreignPath := filepath.Join(cluster.Companies[1].Directory, provisioning.EnrollmentFile)
 		for _, path := range []string{company.OperatorPath, foreignPath} {
-			changed := fieldPattern.ReplaceAllLiteral(original, fmt.Appendf(nil, "enrollment_credential_file = %q", path))
+			changed := enrollmentFieldPattern.ReplaceAllLiteral(original,
+				fmt.Appendf(nil, "enrollment_credential_file = %q", path))
 			require.NoError(t, config.WriteFile(process.ConfigPath, changed, config.PublicFileMode))
 			testReloadWithInvalidLoadedFileStopsNoServer(t, process.GetPID(), process.LogPath)
 		}
@@ -138,6 +145,37 @@ period = "24h"
 		testReloadWithInvalidLoadedFileStopsNoServer(t, processID, logPath)
 	})
 	t.Run("agent", func(t *testing.T) { testAgentReloadWithInvalidFiles(t, company) })
+	t.Run("unknown enrollment credential", func(t *testing.T) {
+		testReloadWithUnknownEnrollmentCredentialFallsBack(t, cluster)
+	})
+}
+
+func testReloadWithUnknownEnrollmentCredentialFallsBack(t *testing.T, cluster *endtoend.Cluster) {
+	company := cluster.Companies[0]
+	rootPath := filepath.Join(company.Directory, provisioning.RootFile)
+	root, _, err := provisioning.LoadCompanyRoot(company.Directory, rootPath)
+	require.NoError(t, err)
+	validity := pki.NewValidity(time.Now(), time.Hour, time.Minute)
+	unknown, err := root.IssueKeyPair(pki.RoleReplicaEnrollment, "", signature.GenerateKey(rand.Reader), validity)
+	require.NoError(t, err)
+	unknownPath, process := filepath.Join(t.TempDir(), "enrollment.pem"), company.Replica
+	require.NoError(t, config.SaveKeyPair(unknownPath, unknown))
+	original, err := os.ReadFile(process.ConfigPath)
+	require.NoError(t, err)
+	previousLog, err := os.ReadFile(process.LogPath)
+	require.NoError(t, err)
+	changed := enrollmentFieldPattern.ReplaceAllLiteral(original,
+		fmt.Appendf(nil, "enrollment_credential_file = %q", unknownPath))
+	require.NoError(t, config.WriteFile(process.ConfigPath, changed, config.PublicFileMode))
+	sendHangup(t, process.GetPID(), process.LogPath, "restarting", "denied by the issuer")
+	time.Sleep(time.Second) // A fallback would follow the denial.
+	log, err := os.ReadFile(process.LogPath)
+	require.NoError(t, err)
+	hasFallback := strings.Contains(string(log[len(previousLog):]), "cannot reload")
+	require.NoError(t, config.WriteFile(process.ConfigPath, original, config.PublicFileMode))
+	sendHangup(t, process.GetPID(), process.LogPath, "is listening")
+	cluster.WaitUntilServing(0)
+	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) { require.True(t, hasFallback) })
 }
 
 func testReloadWithInvalidLoadedFileStopsNoServer(t *testing.T, processID int, logPath string) {
