@@ -7,6 +7,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+const maxScannedRevocationCount = 256
+
 // ListMemberAuthorities returns the CA of each member's active key. A member without one keeps its entry of previous.
 // A revoked certificate may be a later CA, so each one raises NotBeforeS to the present.
 func (m *Machine) ListMemberAuthorities(previous []*wire.MemberAuthority) ([]*wire.MemberAuthority, error) {
@@ -38,15 +40,18 @@ func (m *Machine) ListMemberAuthorities(previous []*wire.MemberAuthority) ([]*wi
 	})
 }
 
-// hasRevokedCertificateAfter scans only if the company's record has changed after sequence.
+// hasRevokedCertificateAfter scans only if the company's record has changed after sequence. No quota pays for that
+// scan, so with more than maxScannedRevocationCount records it assumes that the change was such a revocation.
 func (r *recordReader) hasRevokedCertificateAfter(company string, sequence uint64) (isFound bool) {
 	if r.loadCompany(company).GetInvalidationSequence() <= sequence {
 		return false
 	}
-	start := buildRevocationKey(company, revokedFingerprint, "")
+	start, scannedCount := buildRevocationKey(company, revokedFingerprint, ""), 0
 	r.scanRange(start, buildPrefixEnd(start), func(key, value []byte) bool {
 		var record wire.RevocationRecord
-		isFound = r.decodeRecord(key, value, &record) && record.Sequence > sequence
+		scannedCount++
+		isFound = scannedCount > maxScannedRevocationCount ||
+			r.decodeRecord(key, value, &record) && record.Sequence > sequence
 		return !isFound
 	})
 	return isFound
