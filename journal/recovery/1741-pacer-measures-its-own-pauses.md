@@ -11,6 +11,6 @@ The rate is adjusted only while a request is open, which was once per pause. The
 | The same without the pauses | 12.0 s |
 | Also each single response over its latency | 7.8 s, and the seed passes |
 
-The last is the one that 1434 rejected, because a shaper's bursts overstate the rate. That raises the lowest rate on such a link, by at most a quarter of the burst per round trip.
+**Fix and cost.** The last is used. It is the one that 1434 rejected, because a shaper's bursts overstate the rate. That raises the lowest rate on such a link, by at most a quarter of the burst per round trip.
 
-**Test.** `TestC8DelayedStatusesDoNotStallCatchUpOverLargeBlocks` allows 9 s.
+**Test.** `TestC8DelayedStatusesDoNotStallCatchUpOverLargeBlocks` allows 9 s, and fails without the fix.

@@ -44,6 +44,8 @@ func (p *linkPacer) recordResponse(byteCount int, sendTime, now time.Time) {
 			p.nextSendTime = chargedEnd
 		}
 	}
+	// The longer samples include the pacer's own pauses, which would sustain each other.
+	p.peakRate = max(p.peakRate, float64(byteCount)/max(now.Sub(sendTime), maxQueueDelay).Seconds())
 	if p.sampleBytes == 0 || sendTime.Before(p.sampleStartTime) {
 		p.sampleStartTime = sendTime
 	}

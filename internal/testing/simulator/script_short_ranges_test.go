@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -58,7 +57,5 @@ func TestC8DelayedStatusesDoNotStallCatchUpOverLargeBlocks(t *testing.T) {
 	delayStatusEchoes(s, lagging)
 	startTime := s.now
 	require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return s.GetStatus(lagging).ExecutedSequence >= sequence }))
-	knownbugtest.ExpectFailure(t, `is not less than "9s"`, func(t require.TestingT) {
-		require.Less(t, s.now-startTime, blockCount*12*options.NetworkLatency, "each range takes six round trips")
-	})
+	require.Less(t, s.now-startTime, blockCount*12*options.NetworkLatency, "each range takes six round trips")
 }
