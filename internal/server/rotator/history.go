@@ -31,10 +31,14 @@ func isSoftDeleted(secret client.Secret, err error) bool {
 	return errors.Is(err, client.ErrNotFound) && secret.IsDeleted && !secret.IsDestroyed
 }
 
-// parseRecord returns a zero StoredRecord for a zero secret.
+// parseRecord returns a zero StoredRecord for a zero secret. Every release's record has the field generation.
 func parseRecord(secret client.Secret) credrotation.StoredRecord {
 	stored := credrotation.StoredRecord{Version: secret.Version, CreatedAt: secret.CreatedAt}
-	if json.Unmarshal(secret.Value, &stored.Record) != nil {
+	var required struct {
+		Generation *uint64 `json:"generation"`
+	}
+	err := errors.Join(json.Unmarshal(secret.Value, &stored.Record), json.Unmarshal(secret.Value, &required))
+	if err != nil || required.Generation == nil {
 		return credrotation.StoredRecord{Version: secret.Version, IsForeign: secret.Version != 0}
 	}
 	return stored
@@ -79,7 +83,8 @@ func (c *Credential) selectRecord(
 		}
 	}
 	current := parseRecord(secret)
-	if current.IsForeign && !isDeleted {
+	// A JSON object that only lacks the record's fields is skipped, so that it delays no saved revocation.
+	if current.IsForeign && !isDeleted && json.Unmarshal(secret.Value, new(credrotation.Record)) != nil {
 		return stored, fmt.Errorf("the value of %s is no rotator's record; delete that key or change state_prefix",
 			c.stateKey)
 	}

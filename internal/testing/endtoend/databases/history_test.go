@@ -132,7 +132,7 @@ func (f *fixture) testChangedRecordKeepsRevocation(t *testing.T) {
 	tests := map[string]func(*testing.T){}
 	for _, changes := range []string{
 		"delete,rollback", "overwrite,rollback", "overwrite,delete", "rollback,delete,rollback",
-		"delete,overwrite,delete", "delete,rollback,delete",
+		"delete,overwrite,delete", "delete,rollback,delete", "object,object", "object,object,delete", "object,null,rollback",
 	} {
 		tests[changes] = func(t *testing.T) {
 			rotation := buildCommandRotation(strings.ReplaceAll(changes, ",", "-"), "", "")
@@ -141,6 +141,8 @@ func (f *fixture) testChangedRecordKeepsRevocation(t *testing.T) {
 			operations := map[string]client.Operation{
 				"delete": client.NewDelete(stateKey), "overwrite": client.NewPut(stateKey, []byte("no record")),
 				"rollback": client.NewPut(stateKey, f.readSecret(t, stateKey).Value),
+				"object":   client.NewPut(stateKey, []byte(`{"note":"no record"}`)),
+				"null":     client.NewPut(stateKey, []byte("null")),
 			}
 			f.editRecord(t, rotation, func(record *credrotation.Record) {
 				record.Version++
