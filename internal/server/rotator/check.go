@@ -136,7 +136,8 @@ func checkDatabase(ctx context.Context, _ int, d *database) error {
 	switch {
 	case err == nil || errors.Is(err, config.ErrInvalid):
 		return err
-	case errors.Is(err, engine.ErrLoginRefused) && !d.mayHaveOtherPassword(ctx, connection):
+	case errors.Is(err, engine.ErrLoginRefused) && !errors.Is(err, engine.ErrHostUnavailable) &&
+		!d.mayHaveOtherPassword(ctx, connection):
 		return first.newFieldError("connection_key", err)
 	default:
 		first.rotator.logger.Warn("cannot check the database's users", "connection_key", first.ConnectionKey, "error", err)

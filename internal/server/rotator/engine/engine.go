@@ -16,6 +16,9 @@ var (
 	ErrLoginRefused = errors.New("login refused")
 	// ErrPasswordRefused is the ErrLoginRefused with which a server answers a wrong password.
 	ErrPasswordRefused = fmt.Errorf("%w", ErrLoginRefused)
+	// ErrHostUnavailable reports that one of several hosts has neither accepted nor refused a login. It may be the
+	// primary, so an ErrLoginRefused in the same error may be only a lagging standby's.
+	ErrHostUnavailable = errors.New("a host is unavailable")
 	// ErrUnknownUser reports a user that the server does not have.
 	ErrUnknownUser = errors.New("the user does not exist")
 )

@@ -65,7 +65,7 @@ func (g *loginGuard) recordResult(err error) {
 	now := time.Now()
 	if err == nil {
 		g.acceptTime, g.refusalDelay = now, 0
-	} else if errors.Is(err, ErrPasswordRefused) && !now.Before(g.retryTime) {
+	} else if errors.Is(err, ErrPasswordRefused) && !errors.Is(err, ErrHostUnavailable) && !now.Before(g.retryTime) {
 		g.refusalDelay = min(max(2*g.refusalDelay, minRefusalDelay), maxRefusalDelay)
 		g.refusal, g.retryTime = err, now.Add(g.refusalDelay)
 	}

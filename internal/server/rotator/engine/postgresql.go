@@ -40,6 +40,8 @@ var pgBouncerRefusals = []string{"SASL authentication failed", "password authent
 type postgreSQLEngine struct {
 	pool  *pgxpool.Pool
 	guard *loginGuard
+	// hostGuards remember each host's refusal of the URL's password, which guard ignores while a host is unavailable.
+	hostGuards []loginGuard
 }
 
 func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
@@ -57,11 +59,12 @@ func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
 	settings.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec // A pooler may lack prepared statements.
 	settings.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"    // The quoting of names assumes it.
 	settings.ConnConfig.RuntimeParams["application_name"] = "heptad-rotator"
+	hostGuards := make([]loginGuard, len(splitHosts(&settings.ConnConfig.Config)))
 	settings.BeforeConnect = func(ctx context.Context, connection *pgx.ConnConfig) error {
-		return selectPrimary(ctx, &connection.Config)
+		return selectPrimary(ctx, &connection.Config, hostGuards)
 	}
 	pool, err := pgxpool.NewWithConfig(context.Background(), settings)
-	return &postgreSQLEngine{pool: pool, guard: newLoginGuard()}, err
+	return &postgreSQLEngine{pool: pool, guard: newLoginGuard(), hostGuards: hostGuards}, err
 }
 
 func (e *postgreSQLEngine) Close() { e.pool.Close() }
@@ -172,21 +175,23 @@ func (f *postgreSQLFence) Close() { f.connection.Release() }
 func (e *postgreSQLEngine) CheckLogin(ctx context.Context, request Request) error {
 	settings := &e.pool.Config().ConnConfig.Config
 	if request.Username == settings.User { // The engine's password may have ended, so the request's finds the primary.
-		logIn := func() error {
-			if err := selectPrimary(ctx, settings); err != nil {
+		logIn := func(hostGuards []loginGuard) error {
+			if err := selectPrimary(ctx, settings, hostGuards); err != nil {
 				return classifyPostgreSQLError(err)
 			}
 			return logInToPostgreSQL(ctx, settings, request.Rotation.Database)
 		}
 		// A URL without a password leaves it to the environment.
 		if cmp.Or(request.Password, settings.Password) == settings.Password {
-			return e.guard.runLogin(ctx, logIn)
+			return e.guard.runLogin(ctx, func() error { return logIn(e.hostGuards) })
 		}
 		settings.Password = request.Password
-		return logIn()
+		return logIn(make([]loginGuard, len(e.hostGuards)))
 	}
 	if len(splitHosts(settings)) > 1 {
-		err := e.guard.runLogin(ctx, func() error { return classifyPostgreSQLError(selectPrimary(ctx, settings)) })
+		err := e.guard.runLogin(ctx, func() error {
+			return classifyPostgreSQLError(selectPrimary(ctx, settings, e.hostGuards))
+		})
 		if err != nil { // It is not wrapped, because a refusal of the administrator is none of the request's password.
 			return errors.New("as the administrator: " + err.Error())
 		}

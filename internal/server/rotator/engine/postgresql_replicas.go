@@ -59,7 +59,8 @@ func splitHosts(settings *pgconn.Config) (hosts []*pgconn.Config) {
 
 // selectPrimary restricts settings with several hosts to the one that is no standby. The driver alone would stop at
 // the first host that refuses the password, which a lagging standby does, or that does not answer.
-func selectPrimary(ctx context.Context, settings *pgconn.Config) error {
+// If it finds no primary, each host's refusal is repeated from that host's element of guards.
+func selectPrimary(ctx context.Context, settings *pgconn.Config, guards []loginGuard) error {
 	hosts := splitHosts(settings)
 	if len(hosts) == 1 {
 		return nil
@@ -67,31 +68,48 @@ func selectPrimary(ctx context.Context, settings *pgconn.Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type probeResult struct {
-		host *pgconn.Config
-		err  error
+		index int
+		err   error
 	}
 	results, startedCount := make(chan probeResult, len(hosts)), 0
-	var failures []error
-	for len(failures) < len(hosts) {
+	failures := make([]error, len(hosts))
+	for slices.Contains(failures, nil) {
 		var nextHostTimer <-chan time.Time
 		if startedCount < len(hosts) {
-			host := hosts[startedCount]
-			go func() { results <- probeResult{host, probePrimary(ctx, host)} }()
+			index := startedCount
+			go func() {
+				_, err := guards[index].getRecentResult()
+				if err == nil {
+					err = probePrimary(ctx, hosts[index])
+				}
+				results <- probeResult{index, err}
+			}()
 			startedCount, nextHostTimer = startedCount+1, time.After(nextHostDelay)
 		}
 		select {
 		case <-nextHostTimer:
 		case result := <-results:
 			if result.err == nil {
-				*settings = *result.host
+				*settings = *hosts[result.index]
+				guards[result.index].recordResult(nil)
 				return nil
 			}
-			failures = append(failures, result.err)
+			failures[result.index] = result.err
 			// The caller needs the refusal before its own deadline, to try another password.
 			if errors.Is(classifyPostgreSQLError(result.err), ErrPasswordRefused) {
 				defer time.AfterFunc(refusalTimeout+time.Duration(len(hosts)-startedCount)*nextHostDelay, cancel).Stop()
 			}
 		}
+	}
+	isHostUnavailable := false
+	for index, failure := range failures {
+		failure = classifyPostgreSQLError(failure)
+		guards[index].recordResult(failure)
+		hasAnswered := errors.Is(failure, ErrLoginRefused) || errors.Is(failure, pgconn.ErrStandbyConnection)
+		isHostUnavailable = isHostUnavailable || !hasAnswered
+	}
+	if isHostUnavailable {
+		return fmt.Errorf("find the primary: %w: %w", ErrHostUnavailable, errors.Join(failures...))
 	}
 	return fmt.Errorf("find the primary: %w", errors.Join(failures...))
 }

@@ -1,9 +1,13 @@
 package databases
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,6 +35,7 @@ func TestServerSetups(t *testing.T) {
 		"postgresql/LaggingStandby": f.testLaggingStandby, "postgresql/DisabledUser": f.testDisabledUser,
 		"postgresql/WaitsForStandby": f.testPublicationWaitsForStandby, "postgresql/MultipleHosts": f.testMultipleHosts,
 		"postgresql/HungHost": f.testHungHost, "postgresql/InterruptedWait": f.testInterruptedWaitForStandby,
+		"postgresql/UnavailablePrimary":        f.testUnavailablePrimary,
 		"postgresql/MissingSynchronousStandby": f.testMissingSynchronousStandby,
 		"mariadb/Lockout":                      f.testLockout, "mysql/PasswordPolicies": f.testMySQLPasswordPolicies,
 		"redis/NoACLFile": f.testRedisWithoutACLFile, "redis/ReadOnly": f.testReadOnlyRedis,
@@ -225,6 +230,49 @@ func (f *fixture) testHungHost(t *testing.T) {
 		require.NoError(t, s.logIn(t.Context(), f.readPublished(t, rotation.Key)))
 		require.NoError(t, s.logIn(t.Context(), f.readPublished(t, dependent.Key)))
 	}
+}
+
+// testUnavailablePrimary starts a rotator while only a standby answers, which refuses the administrator's password.
+func (f *fixture) testUnavailablePrimary(t *testing.T) {
+	e := f.attachServer(t, startServer(t, "postgresql", false), "unavailable")
+	s, owner, rotation := e.server, e.createAdministratorRotation(t, "owner"), e.server.createRotation(t, "app")
+	rotation.ConnectionKey = owner.Key
+	standby, previous := s.startStandby(t, "1h"), f.readPublished(t, owner.Key)
+	current, addresses := f.rotateOnce(t, owner), s.address+","+standby.address
+	settings, err := config.LoadRotator(f.writeConfig(t, "", rotation))
+	require.NoError(t, err)
+	serveRotator := func(ctx context.Context, logWriter io.Writer) error {
+		return rotator.Serve(settings, slog.New(slog.NewTextHandler(logWriter, nil)),
+			func(run func(context.Context, *client.Session) error) error { return run(ctx, f.session) })
+	}
+	// All hosts answer, so the primary's refusal ends the start, whether or not the standby accepts the password.
+	for _, login := range []credrotation.Value{previous, {Username: current.Username, Password: "wrong"}} {
+		endtoend.PutValue(t, f.session, owner.Key, []byte(s.buildURL(addresses, login)))
+		require.ErrorIs(t, serveRotator(endtoend.NewContext(t), io.Discard), config.ErrInvalid)
+	}
+
+	endtoend.PutValue(t, f.session, owner.Key, []byte(s.buildURL(addresses, current)))
+	s.crashProcess(t)
+	countRefusals := func() int { return strings.Count(standby.readLogs(t), "password authentication failed") }
+	initialRefusalCount := countRefusals()
+	logFile, err := os.Create(filepath.Join(t.TempDir(), "rotator.log"))
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() { defer close(result); result <- serveRotator(t.Context(), logFile) }()
+	t.Cleanup(func() { require.NoError(t, errors.Join(<-result, logFile.Close())) })
+	endtoend.WaitUntil(t, func() error {
+		if len(result) == 0 && strings.Count(readFile(t, logFile.Name()), "cannot rotate") < 2 {
+			return errors.New("fewer than 2 attempts have failed")
+		}
+		return nil
+	})
+	require.Empty(t, result, "the rotator has exited")
+	require.Equal(t, initialRefusalCount+1, countRefusals(), "the standby's refusal delays further logins there")
+	s.restartProcess(t, s.process.Command...)
+	restartTime := time.Now()
+	endtoend.WaitUntil(t, func() error { _, err := f.session.Get(t.Context(), rotation.Key); return err })
+	require.Less(t, time.Since(restartTime), 50*time.Second, "the standby's refusal delays no login at the primary")
+	require.NoError(t, s.logIn(t.Context(), f.readPublished(t, rotation.Key)))
 }
 
 // testInterruptedWaitForStandby ends an attempt's access to the primary between apply and login.
