@@ -9,6 +9,6 @@
 **Fix.** A value without `generation`, which every release writes, is no record.
 That alone would have made the rotator refuse such an object in the current version, as it does a value that does not parse, and so delay the revocation even after one overwrite. The object is skipped there too.
 
-**Test.** Three more sequences in `ChangedRecordKeepsRevocation`.
+**Test.** Three more sequences in `ChangedRecordKeepsRevocation`, each of which fails without the fix.
 
 **Cost.** A record is parsed twice. An object with `generation` still counts as a record.

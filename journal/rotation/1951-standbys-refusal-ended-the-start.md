@@ -10,6 +10,6 @@
 It remains a refusal for an attempt, which must try the administrator's other passwords if the unavailable host is a former standby.
 Dropping the delay for such errors was not taken, because a lockout policy would count every retry.
 
-**Test.** `TestServerSetups/postgresql/UnavailablePrimary`.
+**Test.** `TestServerSetups/postgresql/UnavailablePrimary`, which fails without the fix.
 
 **Cost.** While a listed host is down, a wrong administrator's password causes a warning and failing rotations instead of status 2. A standby that has refused during the outage and is then promoted is still tried only after its delay of 1 to 16 minutes.
