@@ -62,7 +62,7 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 		}
 		if entry != nil {
 			installEntry()
-			e.admitCandidateReplica(next.FindMember(entry.Member.Name))
+			e.admitCandidateReplica(next.FindMember(entry.Member.Name), true)
 		}
 	}, wire.Code_CODE_OK
 }

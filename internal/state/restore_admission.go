@@ -12,6 +12,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// noDescribedAuthority is a DescribedNotBeforeS that matches no CA. Zero would admit every CA.
+const noDescribedAuthority = -1
+
 // isUnconfirmed reports whether a company's root has yet to confirm the last restore. trust is nil without one.
 func isUnconfirmed(trust *wire.RestoredTrust) bool { return trust != nil && !trust.IsConfirmed }
 
@@ -132,16 +135,17 @@ func isRootSignatureLater(trust *wire.RestoredTrust, identity *membership.Identi
 
 // admitCandidateReplica lets an unconfirmed candidate's replica use one earlier CA, because it cannot wait for a
 // confirmation that only a voter's operator can send. That is the CA which the root has signed together with the
-// issuer's latest wrapping key. The lost history may have revoked any other.
-func (e *executor) admitCandidateReplica(member int) {
+// issuer's latest wrapping key. The lost history may have revoked any other. isDescribed is false at the restore,
+// which admits no earlier CA: only a description that was approved afterward shows that the wrapping key is current.
+func (e *executor) admitCandidateReplica(member int, isDescribed bool) {
 	company := e.getCompanyName(member)
 	current := e.loadCompany(company)
 	if !e.rules.Has(rules.UnconfirmedReturns) || !e.members.IsCandidate(member) ||
 		!isUnconfirmed(current.GetRestoredTrust()) {
 		return
 	}
-	var notBeforeS int64
-	if chain := current.GetIssuerKey().GetChain().GetCertificates(); len(chain) > 0 {
+	var notBeforeS int64 = noDescribedAuthority
+	if chain := current.GetIssuerKey().GetChain().GetCertificates(); isDescribed && len(chain) > 0 {
 		if certificate, err := pki.ParseCertificate(chain[len(chain)-1]); err == nil {
 			notBeforeS = certificate.NotBefore.Unix()
 		}

@@ -63,6 +63,54 @@ func TestReturningReplicaIsAdmittedOnlyUnderDescribedOrLaterAuthority(t *testing
 	require.False(t, f.isReplicaAdmitted(member, added))
 }
 
+// buildEntryOfAuthority returns the member's description as the reissue that signed authority has left it.
+func (f *fixture) buildEntryOfAuthority(member int, authority *pki.Authority) *wire.CompanyEntry {
+	company := f.Companies[member]
+	defer func(issuer *pki.Authority) { company.Issuer = issuer }(company.Issuer)
+	company.Issuer = company.Root
+	skew := time.Duration(f.Genesis.Message.Parameters.MaxClockSkewNs)
+	return company.BuildEntry(authority.Certificate.NotBefore.Add(skew))
+}
+
+func TestCandidateAtRestoreIsAdmittedUnderEarlierAuthorityOnlyAfterNewAddition(t *testing.T) {
+	const member = 4
+	f := newRevisionFixture(t, rules.Current)
+	revoked, current := f.issueAuthority(member), f.issueAuthority(member)
+	statements := f.buildConfirmations()
+	statements[member] = nil
+	f.decide(buildRemoval("org5"))
+	f.decide(buildAddition(f.buildEntryOfAuthority(member, revoked)))
+	f.executeBlock()
+	latest, err := f.machine.GetEpoch(2)
+	require.NoError(t, err)
+	genesis, epoch := *f.Genesis, *f.Genesis.Epoch
+	epoch.MemberList, epoch.Keys = latest.MemberList, append(epoch.Keys[:member:member], &wire.MemberKeys{})
+	genesis.Epoch, f.Genesis = &epoch, &genesis
+	f.restoreAfter(time.Hour, statements)
+	require.False(t, f.isReplicaAdmitted(member, revoked))
+	require.False(t, f.isReplicaAdmitted(member, current))
+	require.True(t, f.isReplicaAdmitted(member, f.issueAuthority(member)))
+
+	f.decide(buildRemoval("org5"))
+	f.decide(buildAddition(f.buildEntryOfAuthority(member, current)))
+	require.False(t, f.isReplicaAdmitted(member, revoked))
+	require.True(t, f.isReplicaAdmitted(member, current))
+}
+
+func TestOutdatedDescriptionAdmitsNoReplacedAuthority(t *testing.T) {
+	const member = 4
+	f := newRevisionFixture(t, rules.Current)
+	replaced := f.issueAuthority(member)
+	f.issueAuthority(member) // The lost history has published this one, and revoked the first.
+	statements := f.buildConfirmations()
+	statements[member] = nil
+	f.restoreAfter(time.Hour, statements)
+	f.decide(buildRemoval("org5"))
+	f.decide(buildAddition(f.buildEntryOfAuthority(member, replaced)))
+	isAdmitted := f.isReplicaAdmitted(member, replaced)
+	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isAdmitted) })
+}
+
 func TestWorkloadListShowsHeldRevocationUntilItIsCleared(t *testing.T) {
 	const id = "spiffe://org1.example/held"
 	for _, revision := range []rules.Revision{rules.Base, rules.Current} {

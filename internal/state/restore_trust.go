@@ -58,7 +58,7 @@ func (e *executor) restoreTrust(approved *membership.Restore, previous *membersh
 		initial.IsApprover, initial.WasVoter = statements[member] != nil, e.members.IsVoter(member)
 		e.updateCompanyRecord(entry.Name, func(record *wire.CompanyRecord) { record.RestoredTrust = initial })
 		e.applyCompanyOutcome(entry.Name, outcome)
-		e.admitCandidateReplica(member)
+		e.admitCandidateReplica(member, false)
 	}
 	// A signer's record does not say which CA has certified it, so each must send its chain again.
 	e.scanRange([]byte{tableSigner}, []byte{tableSigner + 1}, func(key, value []byte) bool {

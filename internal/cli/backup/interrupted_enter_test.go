@@ -52,3 +52,18 @@ func TestEnterAcceptsPromotionThatPrecededIt(t *testing.T) {
 	require.Equal(t, genesis.ClusterID, c.loadCompany(lastMember).genesis.ClusterID)
 	require.ErrorContains(t, EnterCluster(t.Context(), c.getPath(3), genesis, trustPath, c.now), "as a candidate")
 }
+
+func TestEnterAcceptsPromotionOfCandidateOfRestore(t *testing.T) {
+	c := newTestCluster(t)
+	restored, trustPath := c.restoreAndReadmitLastMember()
+	trust, err := config.LoadTrust(trustPath)
+	require.NoError(t, err)
+	members, err := trust.Members.ApplyStep(&wire.MemberListStep{Sequence: 1, PromotedMember: lastMember})
+	require.NoError(t, err)
+	genesis, epoch := *restored, *restored.Epoch
+	epoch.MemberList, genesis.Epoch = trust.Members, &epoch
+	require.NoError(t, config.SaveTrust(trustPath, config.NewTrust(&genesis, members)))
+	// EnterCluster moves the directory to the restored cluster after this error, and after no other.
+	err = provisioning.JoinRunningCluster(c.getPath(lastMember), &genesis, trustPath)
+	require.ErrorIs(t, err, provisioning.ErrOtherCluster)
+}

@@ -28,7 +28,8 @@ func JoinRunningCluster(directory string, genesis *membership.Genesis, trustPath
 	}
 	member := members.FindMember(own.Member.Name)
 	// After a restore, a replica under a stolen CA may have been promoted first. Only this company can end its vote.
-	isPromoted := genesis.Restore != nil && members.IsVoter(member) && genesis.Epoch.IsRemoved(member)
+	isPromoted := genesis.Restore != nil && members.IsVoter(member) &&
+		(genesis.Epoch.IsRemoved(member) || genesis.Epoch.IsCandidate(member))
 	isAdded := members.IsCandidate(member) || isPromoted
 	if !isAdded || !bytes.Equal(members.Members[member].RootCertificate, own.Member.RootCertificate) {
 		return fmt.Errorf("%w: member list version %d in %s does not hold %s as a candidate with its root", ErrInvalidOptions, members.Version, trustPath, own.Member.Name)
