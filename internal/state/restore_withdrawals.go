@@ -93,13 +93,25 @@ func ListLaterBlocks(known mvcc.Reader, company string, sequence uint64) (change
 	return changes, records.err
 }
 
-// ListOwnedGrants returns the grants in the company's scopes that no hold withdraws, and the sequence number of source.
-func ListOwnedGrants(source mvcc.Reader, company string) (scopes []*wire.ScopeGrants, sequence uint64, err error) {
+// ListOwnedGrants returns the grants in the company's scopes, and the sequence number of source. Unless includesHeld
+// is set, they are as the holds leave them.
+func ListOwnedGrants(
+	source mvcc.Reader, company string, includesHeld bool,
+) (scopes []*wire.ScopeGrants, sequence uint64, err error) {
 	records := openRecords(source)
 	scanRecords(records, tableNamespace, func(name string, record *wire.NamespaceRecord) {
-		if audit.GetOwner(name) == company && len(record.Grants) > 0 {
-			scopes = append(scopes, &wire.ScopeGrants{Scope: name, Grants: listUnheldGrants(record)})
+		if audit.GetOwner(name) != company || len(record.Grants) == 0 {
+			return
 		}
+		scope := &wire.ScopeGrants{Scope: name}
+		if includesHeld {
+			for _, grant := range record.Grants {
+				scope.Grants = append(scope.Grants, grant.Grant)
+			}
+		} else {
+			scope.Grants = listUnheldGrants(record)
+		}
+		scopes = append(scopes, scope)
 	})
 	sequence = records.loadHead().Sequence
 	return scopes, sequence, records.err

@@ -168,7 +168,12 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		return err
 	}
 	var pending []*wire.TrustChange
-	var diskGrants *wire.QueryResult
+	var diskGrants diskGrantsUpdate
+	if source != nil {
+		if diskGrants, err = c.checkDiskGrants(source.GetReader()); err != nil {
+			return err
+		}
+	}
 	buildData := func(directory *datadir.Directory, store *kvstore.Store) error {
 		for _, key := range keys {
 			if err := directory.SaveSigningKey(key); err != nil {
@@ -185,6 +190,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 			}
 			comparison := &diskComparison{Company: c, approved: genesis.Restore, source: source, sourceState: sourceState}
 			pending, err = comparison.checkOmissions(options.DiscardsLaterWrites)
+			diskGrants = cmp.Or(diskGrants, comparison.diskGrants)
 			return err
 		}
 		if source == nil {
@@ -205,10 +211,8 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		if err := c.savePendingWithdrawals(genesis.Restore, source, pending); err != nil {
 			return err
 		}
-		if diskGrants != nil {
-			if err := config.WriteFile(c.getDiskGrantsPath(), wire.Encode(diskGrants), config.PrivateFileMode); err != nil {
-				return err
-			}
+		if err := c.updateDiskGrants(diskGrants); err != nil {
+			return err
 		}
 		return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
 	})

@@ -147,7 +147,7 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 		return nil, err
 	}
 	if !list.IsConfirmed { // Afterward, the cluster may have later grants than the disk.
-		removals, err := c.listGrantsRemovedFromCluster(ctx, cluster)
+		removals, err := c.listGrantsRemovedFromCluster(ctx, cluster, list.Holds)
 		if err != nil {
 			return nil, err
 		}
@@ -160,7 +160,7 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 	}
 	// A second statement of a withdrawal would undo the grants, unblocks and cleared holds since the first.
 	var unstated []*wire.TrustChange
-	for _, change := range append(pending, removeRestoredChanges(journaled, c.genesis.Restore)...) {
+	for _, change := range append(pending, c.removeRestoredChanges(journaled, c.genesis.Restore)...) {
 		if isCleared(change) {
 			unstated = append(unstated, restore.CopyChange(change, wire.TrustBasis_TRUST_BASIS_CLEARED))
 		} else if !isStated[restore.ComputeHoldID(change)] {
@@ -171,9 +171,14 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 	changes := slices.Concat(options.Changes, slices.DeleteFunc(unstated, func(change *wire.TrustChange) bool {
 		return restore.IsSuspension(change) || !c.trust.Members.IsValidChange(change)
 	}), authorities)
+	isClaimed := buildIDSet(unstated)
 	for _, hold := range list.Holds {
+		claimants := hold.Claimants
+		if isClaimed[restore.ComputeHoldID(hold.Change)] { // By this confirmation.
+			claimants = append(slices.Clone(claimants), c.replica.Company)
+		}
 		isOtherClaimant := func(company string) bool { return !slices.Contains(options.ClearedClaimants, company) }
-		if isCleared(hold.Change) || !slices.ContainsFunc(hold.Claimants, isOtherClaimant) {
+		if isCleared(hold.Change) || !slices.ContainsFunc(claimants, isOtherClaimant) {
 			changes = append(changes, restore.CopyChange(hold.Change, wire.TrustBasis_TRUST_BASIS_CLEARED))
 		}
 	}
@@ -222,7 +227,7 @@ func (c *Company) savePendingWithdrawals(approved *membership.Restore, source *F
 	if err := errors.Join(earlierErr, err); err != nil {
 		return err
 	}
-	changes := slices.Concat(earlier, diskChanges, removeRestoredChanges(journaled, approved))
+	changes := slices.Concat(earlier, diskChanges, c.removeRestoredChanges(journaled, approved))
 	changes = slices.DeleteFunc(changes, func(change *wire.TrustChange) bool { return !c.awaitsConfirmation(approved, change) })
 	if len(changes) == 0 {
 		return os.RemoveAll(c.getPendingPath())

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"os"
 	"path/filepath"
 
 	"github.com/rivenmoor/heptad/client"
@@ -26,16 +28,39 @@ func (c *Company) getDiskGrantsPath() string {
 	return filepath.Join(c.directory, provisioning.DiskGrantsFile)
 }
 
-// readDiskGrants returns the content of DiskGrantsFile for known, or nil if that file is to stay as it is: known is no
-// later than the source at sequence, or still has the grants of a source that the company has not confirmed.
-func (c *Company) readDiskGrants(known mvcc.Reader, sequence uint64) (*wire.QueryResult, error) {
-	scopes, knownSequence, err := state.ListOwnedGrants(known, c.replica.Company)
-	isUnconfirmed, trustErr := state.IsUnconfirmed(known, c.replica.Company)
-	if err := errors.Join(err, trustErr); err != nil || knownSequence <= sequence ||
-		(isUnconfirmed && checkAbsent(c.getDiskGrantsPath()) != nil) {
-		return nil, err
+// diskGrantsUpdate replaces DiskGrantsFile with content, or else deletes it if isObsolete. The zero value keeps it.
+type diskGrantsUpdate struct {
+	content    *wire.QueryResult
+	isObsolete bool
+}
+
+// checkDiskGrants marks DiskGrantsFile as obsolete unless the company is unconfirmed in known, which is a state of the
+// cluster that it leaves. The file then serves no confirmation, and lacks the grants that were given since.
+func (c *Company) checkDiskGrants(known mvcc.Reader) (diskGrantsUpdate, error) {
+	isUnconfirmed, err := state.IsUnconfirmed(known, c.replica.Company)
+	summary, summaryErr := state.ReadSummary(known) // A replica that has no state yet shows no confirmation.
+	return diskGrantsUpdate{isObsolete: !isUnconfirmed && summary.Sequence > 0}, errors.Join(err, summaryErr)
+}
+
+// readDiskGrants adds the grants of known to the result of checkDiskGrants, unless known is no later than the source
+// at sequence, or still has the grants of a source that the company has not confirmed.
+func (c *Company) readDiskGrants(known mvcc.Reader, sequence uint64) (diskGrantsUpdate, error) {
+	scopes, knownSequence, err := state.ListOwnedGrants(known, c.replica.Company, false)
+	update, trustErr := c.checkDiskGrants(known)
+	if knownSequence > sequence && (update.isObsolete || checkAbsent(c.getDiskGrantsPath()) == nil) {
+		update.content = &wire.QueryResult{Code: wire.Code_CODE_OK, ScopeGrants: scopes}
 	}
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, ScopeGrants: scopes}, nil
+	return update, errors.Join(err, trustErr)
+}
+
+func (c *Company) updateDiskGrants(update diskGrantsUpdate) error {
+	switch {
+	case update.content != nil:
+		return config.WriteFile(c.getDiskGrantsPath(), wire.Encode(update.content), config.PrivateFileMode)
+	case update.isObsolete:
+		return os.RemoveAll(c.getDiskGrantsPath())
+	}
+	return nil
 }
 
 // listRemovedGrants returns, as unverified, a limit for each grant of listRestored that the saved disk had removed,
@@ -80,21 +105,38 @@ func (c *Company) listRemovedGrants(
 // listGrantsRemovedFromSource is listRemovedGrants for the source of a further restore.
 func (c *Company) listGrantsRemovedFromSource(source mvcc.Reader) ([]*wire.TrustChange, error) {
 	return c.listRemovedGrants(func() ([]*wire.ScopeGrants, error) {
-		scopes, _, err := state.ListOwnedGrants(source, c.replica.Company)
+		scopes, _, err := state.ListOwnedGrants(source, c.replica.Company, true)
 		return scopes, err
 	})
 }
 
-// listGrantsRemovedFromCluster is listRemovedGrants for the running cluster.
-func (c *Company) listGrantsRemovedFromCluster(ctx context.Context, cluster Cluster) ([]*wire.TrustChange, error) {
+// listGrantsRemovedFromCluster is listRemovedGrants for the running cluster, which lists a grant only as its holds
+// leave it. A held grant therefore counts as having every permission and, unless it is listed, no expiry.
+func (c *Company) listGrantsRemovedFromCluster(
+	ctx context.Context, cluster Cluster, holds []*wire.Hold,
+) ([]*wire.TrustChange, error) {
 	return c.listRemovedGrants(func() (scopes []*wire.ScopeGrants, err error) {
+		grants := map[[2]string]*wire.Grant{}
+		getGrant := func(scope, principal string) *wire.Grant {
+			key := [2]string{scope, principal}
+			if grants[key] == nil {
+				grants[key] = &wire.Grant{Principal: principal}
+				scopes = append(scopes, &wire.ScopeGrants{Scope: scope, Grants: []*wire.Grant{grants[key]}})
+			}
+			return grants[key]
+		}
 		listed, err := cluster.ListGrants(ctx, client.GrantFilter{Scope: c.replica.Company})
 		for _, entry := range listed {
-			grant := &wire.Grant{Principal: entry.Grantee, Permissions: uint32(entry.Permission)}
+			grant := getGrant(entry.Scope, entry.Grantee)
+			grant.Permissions = uint32(entry.Permission)
 			if !entry.ExpiryTime.IsZero() {
 				grant.ExpiresAtNs = entry.ExpiryTime.UnixNano()
 			}
-			scopes = append(scopes, &wire.ScopeGrants{Scope: entry.Scope, Grants: []*wire.Grant{grant}})
+		}
+		for _, hold := range holds {
+			if change := hold.Change; change.GetKind() == wire.TrustKind_TRUST_KIND_GRANT_LIMIT {
+				getGrant(change.Namespace, change.Principal).Permissions = math.MaxUint32
+			}
 		}
 		return scopes, err
 	})

@@ -37,14 +37,14 @@ func (c *Company) checkMissedRestore(genesis *membership.Genesis) error {
 // with, and the result of readDiskGrants.
 func (c *Company) listMissedWithdrawals(
 	plan *membership.RestorePlan,
-) (changes []*wire.TrustChange, grants *wire.QueryResult, err error) {
+) (changes []*wire.TrustChange, grants diskGrantsUpdate, err error) {
 	sequence := plan.Sequence
 	if c.hasMissedRestore(plan) {
 		sequence = 0 // That of the first missed restore's source is unknown.
 	}
 	movedName, movedErr := c.selectMovedData()
 	if movedErr != nil {
-		return nil, nil, movedErr
+		return nil, grants, movedErr
 	}
 	err = c.useDiskState(movedName, mvcc.Latest, func(disk *diskState) (err error) {
 		changes, err = c.listDiskChanges(disk, func(known mvcc.Reader) ([]*wire.TrustChange, error) {
@@ -58,7 +58,8 @@ func (c *Company) listMissedWithdrawals(
 	})
 	// An interrupted call leaves the new cluster's directory, and has saved the changes before.
 	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) && !errors.Is(err, datadir.ErrWrongOwner) {
-		return nil, nil, fmt.Errorf("read the withdrawals of trust in %s (to continue without them, move it elsewhere): %w",
+		return nil, grants, fmt.Errorf(
+			"read the withdrawals of trust in %s (to continue without them, move it elsewhere): %w",
 			c.replica.DataDirectory, err)
 	}
 	return changes, grants, nil

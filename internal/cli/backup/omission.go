@@ -26,6 +26,7 @@ type diskComparison struct {
 
 	changes            []*wire.TrustChange
 	coverage           diskCoverage
+	diskGrants         diskGrantsUpdate // Only without a source.
 	needsSource        bool
 	lockErr, writesErr error
 }
@@ -63,7 +64,7 @@ func (d *diskComparison) checkOmissions(discardsLaterWrites bool) (pending []*wi
 		return nil, err
 	}
 	var descriptions []string
-	for _, change := range removeRestoredChanges(restore.CompactChanges(d.changes), d.approved) {
+	for _, change := range d.removeRestoredChanges(restore.CompactChanges(d.changes), d.approved) {
 		if d.awaitsConfirmation(d.approved, change) && !d.coverage.isSuperseded(change) {
 			pending = append(pending, change)
 		} else if !d.coverage.isSuperseded(change) {
@@ -110,11 +111,15 @@ func (d *diskComparison) compareDisk(disk *diskState) error {
 		if d.source != nil {
 			return state.ListWithdrawals(d.sourceState, known, d.trust.Members)
 		}
+		var grantErr error
+		if d.diskGrants, grantErr = d.checkDiskGrants(known); grantErr != nil {
+			return nil, grantErr
+		}
 		changes, lastWithdrawal, err := state.ListLaterWithdrawals(known, plan.Sequence, d.trust.Members)
 		// Below the plan's sequence, the disk may have replaced the plan's locked blocks.
 		d.needsSource = max(lastWithdrawal, plan.Sequence) > d.coverage.sequence
 		// Only the source shows whether a wrapping key was replaced.
-		return slices.DeleteFunc(removeRestoredChanges(changes, d.approved), func(change *wire.TrustChange) bool {
+		return slices.DeleteFunc(d.removeRestoredChanges(changes, d.approved), func(change *wire.TrustChange) bool {
 			d.needsSource = d.needsSource || (change.Key != nil && disk.history.getLastSequence() > d.coverage.sequence)
 			return change.Key != nil
 		}), err
@@ -171,11 +176,14 @@ func (d *diskComparison) newOmissionError(descriptions []string) error {
 }
 
 // removeRestoredChanges drops each change that the restore applies, holds or clears, or for which it has a stricter one.
-func removeRestoredChanges(changes []*wire.TrustChange, approved *membership.Restore) []*wire.TrustChange {
+// The company's confirmation still has to claim what only other companies hold, or `--clear-from` would end that hold.
+func (c *Company) removeRestoredChanges(changes []*wire.TrustChange, approved *membership.Restore) []*wire.TrustChange {
 	outcome := restore.MergeStatements(approved.Plan.Members, nil, restore.ListStatements(approved))
 	decided := slices.Concat(outcome.Applied, outcome.Cleared)
 	for _, hold := range outcome.Holds {
-		decided = append(decided, hold.Change)
+		if slices.Contains(hold.Claimants, c.replica.Company) || !c.awaitsConfirmation(approved, hold.Change) {
+			decided = append(decided, hold.Change)
+		}
 	}
 	buildTarget := func(change *wire.TrustChange) string {
 		prefix := restore.BuildKeyPrefix(change.Company, change.Namespace, change.Kind)
