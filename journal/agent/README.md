@@ -62,3 +62,4 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [1790-token-wrote-after-its-certificates-revocation](1790-token-wrote-after-its-certificates-revocation.md) | A token could write for a second after its certificate's revocation |
 | [1833-event-backlog](1833-event-backlog.md) | One workload's event subscriptions exhausted the agent's memory |
 | [1811-a-list-missed-a-replaced-grant](1811-a-list-missed-a-replaced-grant.md) | A company's list omitted a namespace whose grant was replaced |
+| [1921-a-list-exhausted-the-request-quota](1921-a-list-exhausted-the-request-quota.md) | A company's list exhausted the request quota |

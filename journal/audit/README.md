@@ -32,3 +32,4 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [1583-open-bugs-of-reloads-and-records](1583-open-bugs-of-reloads-and-records.md) | Four open bugs of reloads and audit records |
 | [1905-denied-commands-had-no-record](1905-denied-commands-had-no-record.md) | A denied `access apply`, `company rewrap` or `kv restore` left no record |
 | [1906-gap-of-a-full-disk](1906-gap-of-a-full-disk.md) | Reads that a full disk had dropped left no `gap` after a restart |
+| [1910-caveats-of-audit-records](1910-caveats-of-audit-records.md) | Which caveats of the audit logs break the brief |

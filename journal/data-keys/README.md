@@ -58,3 +58,6 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1807-unrecorded-unblocks](1807-unrecorded-unblocks.md) | `access diff` missed interrupted unblocks and grants |
 | [1809-caches-that-identities-share](1809-caches-that-identities-share.md) | The caches that identities share |
 | [1812-access-changes-under-a-low-request-quota](1812-access-changes-under-a-low-request-quota.md) | Access changes failed at every repetition under a low request quota |
+| [1920-a-renewed-grant-shared-an-undeleted-value](1920-a-renewed-grant-shared-an-undeleted-value.md) | A renewed grant shared a value that its grantee had undeleted |
+| [1922-the-flag-of-an-unblock-outlasted-its-wraps](1922-the-flag-of-an-unblock-outlasted-its-wraps.md) | The flag of an unblock outlasted its wraps |
+| [1923-a-gap-in-a-scope-that-was-created-again](1923-a-gap-in-a-scope-that-was-created-again.md) | `access diff` reported a gap in a scope that was created again |

@@ -83,3 +83,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1791-caveats-of-revocation](1791-caveats-of-revocation.md) | Which caveats of secrecy and revocation break the brief |
 | [1792-renewed-operator-needed-revocation-quota](1792-renewed-operator-needed-revocation-quota.md) | A reissue could not revoke a renewed operator beyond the quota |
 | [1707-cutoff-by-the-thief-of-a-ca](1707-cutoff-by-the-thief-of-a-ca.md) | The thief of a CA revoked all future operators (`fix4-23`) |
+| [1708-scan-of-all-revoked-certificates](1708-scan-of-all-revoked-certificates.md) | Each revocation scanned all revoked certificates of its company (`fix4-22`) |

@@ -55,3 +55,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [1806-no-replica-can-bound-a-fast-clock](1806-no-replica-can-bound-a-fast-clock.md) | Only the host can bound the write of a fast clock (open) |
 | [1724-renewed-floors](1724-renewed-floors.md) | A changing key was unreadable beside slow replies |
 | [1725-upload-to-few-members-first](1725-upload-to-few-members-first.md) | A put of 1 MiB needed 135 KiB/s |
+| [1742-measuring-the-lead-of-a-host-clock](1742-measuring-the-lead-of-a-host-clock.md) | Open: two attempts to correct the deadline of a fast clock |

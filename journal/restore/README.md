@@ -79,3 +79,6 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1853-removed-grants-of-an-archived-disk](1853-removed-grants-of-an-archived-disk.md) | `company enter` lost the removed grants of a disk |
 | [1854-tail-across-a-membership-command](1854-tail-across-a-membership-command.md) | A source's tail could not cross a membership command |
 | [1855-withdrawals-that-left-no-trace](1855-withdrawals-that-left-no-trace.md) | Two open issues of a restore have no fix within its promises |
+| [1930-candidate-at-a-restore-had-its-revoked-ca](1930-candidate-at-a-restore-had-its-revoked-ca.md) | A candidate at a restore was admitted under its revoked CA |
+| [1931-another-companys-hold-hid-a-withdrawal](1931-another-companys-hold-hid-a-withdrawal.md) | Another company's hold hid the owner's withdrawal |
+| [1932-stale-disk-grants](1932-stale-disk-grants.md) | A stale `disk-grants.bin` held later grants |

@@ -27,3 +27,5 @@ Reviews of code, tests and docs, and the layout of the tree. [The main index](..
 | [1306-leads-after-the-fixes](1306-leads-after-the-fixes.md) | Model testers' finds and leads beside the fixes of v0.4.0 |
 | [1751-restored-tests](1751-restored-tests.md) | Tests that had been loosened or deleted |
 | [1907-second-reading-of-ten-known-issues](1907-second-reading-of-ten-known-issues.md) | A second reading of ten known issues of v0.4.0 |
+| [1908-contradictions-of-the-documents](1908-contradictions-of-the-documents.md) | The 25 contradictions of v0.4.0's documents |
+| [1909-problems-that-only-the-journal-knew](1909-problems-that-only-the-journal-knew.md) | Problems that only the journal knew at v0.4.0 |

@@ -60,3 +60,5 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1893-deleted-version-below-a-rollback](1893-deleted-version-below-a-rollback.md) | A delete and a rollback of the record cancelled a revocation |
 | [1894-hung-host-in-a-list](1894-hung-host-in-a-list.md) | A hung first host stopped all rotations |
 | [1895-delayed-commit-shortened-the-period](1895-delayed-commit-shortened-the-period.md) | A delayed commit shortened the previous password's period |
+| [1950-json-object-counted-as-a-record](1950-json-object-counted-as-a-record.md) | Two overwrites of the record with a JSON object cancelled a revocation |
+| [1951-standbys-refusal-ended-the-start](1951-standbys-refusal-ended-the-start.md) | While the primary was down, a lagging standby's refusal ended the start |
