@@ -42,6 +42,7 @@ func TestWatchReportsOutageWithinTenSeconds(t *testing.T) {
 	}
 	callers.Wait()
 	t.Logf("longest_delay=%s", slices.Max(delays))
+	require.Less(t, slices.Max(delays), 15*time.Second)
 	knownbugtest.ExpectFailure(t, `is not less than "10s"`, func(t require.TestingT) {
 		require.Less(t, slices.Max(delays), 10*time.Second)
 	})

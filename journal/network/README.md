@@ -33,3 +33,4 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1727-gateway-that-slows-an-upload](1727-gateway-that-slows-an-upload.md) | A host stayed on a gateway that passed its upload slowly |
 | [1728-probe-interval-of-a-large-fleet](1728-probe-interval-of-a-large-fleet.md) | A large fleet's channel waited 16 s for its next probe |
 | [1729-paused-embedded-gateway](1729-paused-embedded-gateway.md) | Open: a paused primary stalls the hosts of its embedded gateway |
+| [1740-gateway-that-delays-each-window](1740-gateway-that-delays-each-window.md) | A gateway delayed each window of an upload by less than the limit for a move |

@@ -307,7 +307,7 @@ func TestEquallySlowGatewaysCauseFewFailovers(t *testing.T) {
 	countAttachmentsBesideEquallySlowGateways(t, 0)
 }
 
-// The limit must hold for every seed, and about three in eight exceed it.
+// The limit must hold for every seed.
 func TestEquallySlowGatewaysMoveEachChannelAtMostTwice(t *testing.T) {
 	t.Parallel()
 	const maxAttachmentCount = uint64(2 * 7)

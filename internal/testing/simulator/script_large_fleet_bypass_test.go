@@ -21,6 +21,7 @@ func TestHostOfALargeFleetBypassesByzantineGatewaysWithinTwoSeconds(t *testing.T
 		}
 	}
 	t.Logf("recoveryTime=%s", recoveryTime)
+	require.Less(t, recoveryTime, 10*time.Second)
 	knownbugtest.ExpectFailure(t, `is not less than "2s"`, func(t require.TestingT) {
 		require.Less(t, recoveryTime, 2*time.Second)
 	})

@@ -75,6 +75,7 @@ func TestLargePutLeavesSlowGatewaysForDistantOne(t *testing.T) {
 
 func TestLargePutLeavesGatewayThatDelaysEachWindowBelowProbeThreshold(t *testing.T) {
 	duration := measurePutThroughDelayingGateway(t, 150*time.Millisecond, 150*time.Millisecond)
+	require.Less(t, duration, 10*time.Second)
 	knownbugtest.ExpectFailure(t, `is not less than "7s"`, func(t require.TestingT) {
 		require.Less(t, duration, 7*time.Second)
 	})
