@@ -52,3 +52,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1871-answers-of-v0.4.0](1871-answers-of-v0.4.0.md) | No fixture held v0.4.0's answers to queries |
 | [1872-guards-without-a-test](1872-guards-without-a-test.md) | Guards of the safety rules that no test needed |
 | [1873-lies-and-checks-of-the-simulator](1873-lies-and-checks-of-the-simulator.md) | The simulator lacked the lies and checks of v0.4.0's halts |
+| [1709-handshakes-of-starved-hosts](1709-handshakes-of-starved-hosts.md) | `TestKeysRotateUnderLoadWithoutErrorOrReconnect` fails on a starved machine (open) |
