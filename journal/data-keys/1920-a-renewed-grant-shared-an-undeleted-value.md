@@ -14,3 +14,4 @@ But that is also the put of `kv rollback` and of the documented `WithoutPruning`
 **Tests.** `TestRenewedGrantWithholdsValueThatGranteeHasUndeleted` fails without the fix. `TestReadersDecryptExactlyWhatModelPredicts` now expects the denial after a removal too. `TestGrantOfEarlierReleaseWithholdsValueThatGranteeHasUndeleted` is expected to fail.
 
 **Cost.** A list of scopes replaces the list of grants, with three more reads per scope around a changed key. A restore or an invalidation of keys also raises the access version, so after one of those, the repetition of an interrupted first grant withholds its changed keys, and names them.
+That is an open bug of this fix: `TestRepeatedFirstGrantSharesChangedKeyAfterInvalidation` is expected to fail. No fix was tried.

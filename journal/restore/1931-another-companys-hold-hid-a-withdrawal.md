@@ -11,4 +11,4 @@ By reading, there were two more paths. `apply` and `confirm` dropped a withdrawa
 
 **Cost.** No query shows a held grant's permissions or expiry. So one that the disk has gets a hold at the disk's permissions, which may withdraw nothing. If it expires on the disk, it stays held until `--clear`.
 
-**Limit.** By reading, more held blocks than a namespace can list hide all its grants from the comparison with a running cluster.
+**Open.** More held blocks than a namespace can list hide all its grants from the comparison with a running cluster. `TestGrantIsListedForConfirmationBesideTooManyHeldBlocks` shows that for the query, and is expected to fail. No fix was tried.

@@ -11,4 +11,6 @@ That alone would have made the rotator refuse such an object in the current vers
 
 **Test.** Three more sequences in `ChangedRecordKeepsRevocation`, each of which fails without the fix.
 
-**Cost.** A record is parsed twice. An object with `generation` still counts as a record.
+**Cost.** A record is parsed twice.
+
+**Open.** An object with `generation` still counts as a record of v0.4.0. See [1955](1955-repeated-rollback-to-a-record-of-v0.4.0.md).

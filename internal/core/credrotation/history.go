@@ -2,6 +2,7 @@ package credrotation
 
 import (
 	"cmp"
+	"reflect"
 	"time"
 )
 
@@ -37,6 +38,9 @@ func SelectRecord(current StoredRecord, readVersion func(version uint64) (Stored
 	selected := current
 	for selected.Record.Version != selected.Version {
 		previous, err := readPrevious(selected.Version)
+		for err == nil && previous.Version != 0 && isRepeatedCopy(selected.Record, previous.Record) {
+			previous, err = readPrevious(previous.Version)
+		}
 		if err != nil {
 			return StoredRecord{}, err
 		}
@@ -54,4 +58,10 @@ func SelectRecord(current StoredRecord, readVersion func(version uint64) (Stored
 		selected.Record.IsUnverified = true
 	}
 	return selected, nil
+}
+
+// isRepeatedCopy reports whether two records of v0.4.0 are equal, so that only an earlier version can show a rollback.
+func isRepeatedCopy(record, previous Record) bool {
+	record.IsUnverified = previous.IsUnverified // SelectRecord may have set it.
+	return record.Version == 0 && reflect.DeepEqual(record, previous)
 }

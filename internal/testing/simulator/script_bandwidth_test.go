@@ -286,3 +286,17 @@ func TestLargePutOnVerySlowLinksReplacesNoPrimary(t *testing.T) {
 		require.Zero(t, s.GetStatus(1).View)
 	})
 }
+
+// Known issue: the backups cannot tell this primary from one that imitates a slow link.
+func TestO9SmallWritesBehindLargeBodyReplaceNoPrimary(t *testing.T) {
+	s := startClusterOnSlowLinks(t, 7)
+	writer := startDirectWriter(t, s)
+	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 10*bytesPerMegabit, 1000<<10
+	writer.isWithheld = func(member int) bool { return member != 0 }
+	writer.startPut()
+	s.options.ValuePaddingBytes, writer.isWithheld, writer.interval = 0, nil, 100*time.Millisecond
+	writer.measureLatencies(t, 6*time.Second)
+	knownbugtest.ExpectFailure(t, `^Should be zero, but was [12]$`, func(t require.TestingT) {
+		require.Zero(t, s.GetStatus(1).View)
+	})
+}
