@@ -3,6 +3,7 @@ package client_test
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -122,7 +123,11 @@ func TestS4TransactionChecksEachKeyInOneFrame(t *testing.T) {
 	c.requireWritten(owner.RevokeGrant(c.ctx, "org1/c", grant.Grantee))
 	c.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
 		if replicatest.HasQuery(request, func(query *wire.Query) bool { return query.GetDataKeyStatus() != nil }) {
-			assert.Len(t, replicatest.DecodeReads(request.GetRead()), len(puts))
+			// A slow member can still get the first commit's frame, which its prefetches may have shared.
+			checks := slices.DeleteFunc(replicatest.DecodeReads(request.GetRead()), func(read *wire.Read) bool {
+				return read.Query.GetCommitments().GetStoredKey() != ""
+			})
+			assert.Len(t, checks, len(puts))
 		}
 		return reply
 	}, allMembers...)

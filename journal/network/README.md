@@ -34,3 +34,4 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1728-probe-interval-of-a-large-fleet](1728-probe-interval-of-a-large-fleet.md) | A large fleet's channel waited 16 s for its next probe |
 | [1729-paused-embedded-gateway](1729-paused-embedded-gateway.md) | Open: a paused primary stalls the hosts of its embedded gateway |
 | [1740-gateway-that-delays-each-window](1740-gateway-that-delays-each-window.md) | A gateway delayed each window of an upload by less than the limit for a move |
+| [1710-panic-after-a-lost-route](1710-panic-after-a-lost-route.md) | A host panicked 6 s after it lost its route (`fix6-21`) |

@@ -60,10 +60,11 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 	return access, nil
 }
 
-// findFirstWrite returns the file's first grant in namespace, or else the creation of namespace.
+// findFirstWrite returns the file's first unexpired grant in namespace, or else the creation of namespace.
 func (f *File) findFirstWrite(namespace string) client.DeniedWrite {
 	for _, grant := range f.Grants {
-		if cmp.Or(GetNamespace(grant.Scope), grant.Scope) == namespace {
+		hasExpired := !grant.ExpiryTime.IsZero() && !grant.ExpiryTime.After(time.Now())
+		if !hasExpired && cmp.Or(GetNamespace(grant.Scope), grant.Scope) == namespace {
 			return client.DeniedWrite{Grant: grant}
 		}
 	}

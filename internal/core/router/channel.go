@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -14,6 +15,7 @@ import (
 var (
 	errClosedByHost    = errors.New("the host has closed the channel")
 	errClosedByReplica = errors.New("the replica has closed the channel")
+	errNoRoute         = errors.New("no gateway reaches the replica")
 	errRouteClosed     = errors.New("the gateway states that the replica has refused or forgotten the channel")
 )
 
@@ -60,7 +62,7 @@ func (c *memberChannel) startOpening(dial clientcore.Dial) {
 	}
 }
 
-// fail ends the channel. The replica is told if it may not know.
+// fail ends the channel. The replica is told if it may not know. The Host would take a nil cause for an empty reply.
 func (c *memberChannel) fail(cause error) {
 	if c.current != nil {
 		c.stream.SendEmptyRecord(c.current.gateway.getSink(), c.current.address, channel.FlagClose)
@@ -68,7 +70,7 @@ func (c *memberChannel) fail(cause error) {
 	for _, p := range c.paths {
 		p.closeRoute()
 	}
-	c.state, c.err, c.stream, c.current, c.isFailing = failed, cause, nil, nil, true
+	c.state, c.err, c.stream, c.current, c.isFailing = failed, cmp.Or(cause, errNoRoute), nil, nil, true
 	c.router.scheduleDeadline(c.router.now) // The Host hears of it in the next TakeEffects.
 }
 

@@ -71,7 +71,7 @@ func (r *Router) closeSilentGateways() {
 func (r *Router) replaceConnection(g *gateway) {
 	for _, c := range r.channels {
 		if c.isRoutedThrough(g) {
-			c.current.address, c.current.isTried, c.current = 0, false, nil
+			c.current.address, c.current.isTried, c.current, c.err = 0, false, nil, errSilent
 		}
 	}
 	r.closeGateway(g, errSilent)

@@ -76,6 +76,9 @@ func TestCommandsThatAreDeniedBeforeTheirFirstWriteAreRecorded(t *testing.T) {
 		"does not have the permission admin")
 	saveAccessFile(formatGrant("org1/default/inner/", "read"))
 	requireDenied([]string{"grant org1/default/inner/"}, "access", "apply", accessPath)
+	expiredGrant := formatGrant("org1/default/expired/", "read") + "expires_at = 2020-01-01T00:00:00Z\n"
+	saveAccessFile(expiredGrant + formatGrant("org1/default/valid/", "read"))
+	requireDenied([]string{"grant org1/default/valid/"}, "access", "apply", accessPath)
 	saveAccessFile(formatGrant("org1", "audit"))
 	requireDenied([]string{"grant org1/"}, "access", "apply", accessPath)
 	saveAccessFile("namespaces = ['org1/new']\n")

@@ -42,6 +42,8 @@ type client struct {
 	gatewaySockets   []*socket
 	uplink, downlink shaper
 	isPaused         bool
+	// hasNoRoute makes every dial fail at once.
+	hasNoRoute bool
 	// hasOnlySeparateGateways makes the dials of embedded gateways fail.
 	hasOnlySeparateGateways bool
 

@@ -52,7 +52,7 @@ func (r *clientRouter) connectGateway(dial *router.Dial, target *gatewayMachine,
 		s.flushClient(sender)
 	}
 	switch g := target.findProcess(); {
-	case g == nil || (g.owner != nil && sender.hasOnlySeparateGateways):
+	case g == nil || sender.hasNoRoute || (g.owner != nil && sender.hasOnlySeparateGateways):
 		end(errConnectionRefused)
 	case g.isFrozen() && s.now < deadline:
 		s.scheduleAfter(retransmissionInterval, func() { r.connectGateway(dial, target, deadline) })

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // dropConnectionState makes the host's current connections deliver nothing in either direction. New ones work.
@@ -46,6 +47,37 @@ func TestHostReplacesSilentConnections(t *testing.T) {
 			require.NoError(t, s.RunUntil(7*time.Second, func() bool { return read.Result != nil }))
 		})
 	}
+}
+
+func TestHostOutlastsLostRouteWithRequestsInFlight(t *testing.T) {
+	s := startGatewayCluster(t, buildGatewayOptions())
+	sender := s.clients[0]
+	measureRequests(t, s, 2*time.Second)
+	dropConnectionState(sender)
+	sender.hasNoRoute = true
+	write := s.startWrite(sender, s.buildTransaction(s.buildPut(0, nil)), nil, 55*time.Second)
+	require.NoError(t, s.RunFor(12*time.Second))
+	sender.hasNoRoute = false
+	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return write.IsDone }))
+	require.NotNil(t, write.recordedResult)
+}
+
+func TestHostResumesAfterSecondLossOfConnectionState(t *testing.T) {
+	options := buildGatewayOptions()
+	options.Gateways.SeparateCount = 1
+	s := startGatewayCluster(t, options)
+	sender := s.clients[0]
+	sender.hasOnlySeparateGateways = true
+	measureRequests(t, s, 2*time.Second)
+	dropConnectionState(sender)
+	read, socketCount := s.Get(0), len(sender.gatewaySockets)
+	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return len(sender.gatewaySockets) > socketCount }))
+	dropConnectionState(sender)
+	repairTime := s.now
+	require.NoError(t, s.RunUntil(12*time.Second, func() bool { return read.Result != nil }))
+	knownbugtest.ExpectFailure(t, `is not less than`, func(t require.TestingT) {
+		require.Less(t, s.now-repairTime, 10*time.Second)
+	})
 }
 
 func TestSlowReplicasCloseNoConnection(t *testing.T) {
