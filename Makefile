@@ -192,20 +192,23 @@ $(FUZZ_TARGETS): fuzz/%: build-fuzz
 
 # Needs a C compiler. The default packages have goroutines or locks; the slowest come first. Reports go to files, so that
 # a race in a server process that a test kills fails this target too.
-RACE_PACKAGES ?= ./client $(addprefix ./internal/,server/... state/mvcc base/... crypto/... network/... storage/... \
+RACE_PACKAGES ?= $(addprefix ./internal/server/,csi/... gateway issuer jwtlogin monitoring reload replica rotator/... vaultdata) \
+	$(addprefix ./internal/,state/mvcc base/... crypto/... network/... storage/... \
 	cli/delivery cli/oidclogin $(addprefix core/,frontend gateway node terminator watching) protocol/membership protocol/operation)
 # Under the detector, these tests miss the deadlines of large requests or short certificates, or compute for minutes.
 RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog TestWritesBeyondCapacityAreRefusedWithoutEffect \
 	TestCheckpointThatWaitsForAuditSpoolReportsFullDisk TestAuditEntriesSurviveFullDisksAndRestart \
 	TestRotationNeedsNoHandshakeAndErasesRetiredKeys \
 	TestPurgeOfFullPageWithMostVersionsDoesBoundedWork TestAuthorizationMatchesModel TestMachineMatchesModelAndRestartedFollower
-.PHONY: build-race test-race test-race-state mutation-test-short
+.PHONY: build-race test-race test-race-state test-race-client mutation-test-short
 build-race:
 	go test -race -exec true $(RACE_PACKAGES) ./internal/state >/dev/null
 # The state's tests use one core for minutes and have no time limits, so they can run beside anything.
 test-race-state: RACE_PACKAGES = ./internal/state
+# These take seven minutes under the detector, and their requests can miss their timeouts, so .ci/run omits them.
+test-race-client: RACE_PACKAGES = ./client ./internal/server/agent/...
 # -p and -parallel keep the clusters from starving each other.
-test-race test-race-state:
+test-race test-race-state test-race-client:
 	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
 	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m -p 6 -parallel 8 \
 		-skip "$$(echo $(RACE_SKIPPED_TESTS) | tr ' ' '|')" $(RACE_PACKAGES); test_status=$$?; \

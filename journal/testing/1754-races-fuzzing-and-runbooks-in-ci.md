@@ -8,6 +8,9 @@ It now covers `client`, every server and `state`. It reported no race. `client` 
 
 `RACE_SKIPPED_TESTS` omits nine tests. Four with large requests missed their deadlines in that run, and one did earlier (1141). In a second run, one with a rotation every 3 s counted 8 handshakes instead of 4; starvation is the assumed cause. Three of `state` took 52 to 112 s each. `make test` runs them all.
 In the second run, with four packages on four cores, one cluster also missed the 30 s for its start. `test-race` therefore limits its concurrency, and `state` runs in the background.
+
+In the first full run, the client took 410 s and the agent 317 s under the detector, which put CI above 25 minutes. It found no race, but `TestSnapshotWaitsForCommitmentsOfSeveralDataKeys` missed its timeout of 5 s.
+Both packages are now `make test-race-client`, which CI does not run.
 Ignoring failed assertions under the detector was rejected: a package that ends early would lose its coverage unnoticed.
 
 ## Fuzzing

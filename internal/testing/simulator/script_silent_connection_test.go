@@ -74,7 +74,7 @@ func TestHostResumesAfterSecondLossOfConnectionState(t *testing.T) {
 	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return len(sender.gatewaySockets) > socketCount }))
 	dropConnectionState(sender)
 	repairTime := s.now
-	require.NoError(t, s.RunUntil(12*time.Second, func() bool { return read.Result != nil }))
+	require.NoError(t, s.RunUntil(11*time.Second, func() bool { return read.Result != nil }))
 	knownbugtest.ExpectFailure(t, `is not less than`, func(t require.TestingT) {
 		require.Less(t, s.now-repairTime, 10*time.Second)
 	})
