@@ -54,3 +54,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1873-lies-and-checks-of-the-simulator](1873-lies-and-checks-of-the-simulator.md) | The simulator lacked the lies and checks of v0.4.0's halts |
 | [1709-handshakes-of-starved-hosts](1709-handshakes-of-starved-hosts.md) | `TestKeysRotateUnderLoadWithoutErrorOrReconnect` fails on a starved machine (open) |
 | [1712-prefetches-in-a-frame-of-key-checks](1712-prefetches-in-a-frame-of-key-checks.md) | `TestS4TransactionChecksEachKeyInOneFrame` failed once in a full run |
+| [1713-mutant-survived-fewer-frames](1713-mutant-survived-fewer-frames.md) | The mutant `read_accepted_on_f_plus_1` survived after a change of the hosts' frames |

@@ -27,7 +27,9 @@ func TestStaleMinorityCannotAnswerRead(t *testing.T) {
 	var reads []*Read
 	for range 7 {
 		reads = append(reads, s.Get(0))
-		require.NoError(t, s.RunFor(time.Second), "P2 violated: the client accepted the stale answer of f+1 members")
+		// A host sends few new frames while its replies are late.
+		err := s.RunFor(11 * time.Second)
+		require.NoError(t, err, "P2 violated: the client accepted the stale answer of f+1 members")
 	}
 	for _, read := range reads {
 		require.Nil(t, read.Result)
