@@ -977,6 +977,7 @@ type Checkpoint struct {
 	StateDigest   []byte                 `protobuf:"bytes,2,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
 	IsReleased    bool                   `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`            // The sender vouches for the digest but can no longer serve the state.
 	LaterLogBytes uint64                 `protobuf:"varint,4,opt,name=later_log_bytes,json=laterLogBytes,proto3" json:"later_log_bytes,omitempty"` // In a Status: the size of the blocks after it that the sender retains (C2).
+	StoreVersion  uint64                 `protobuf:"varint,5,opt,name=store_version,json=storeVersion,proto3" json:"store_version,omitempty"`      // Only in the WAL: the version of the state store that holds it, or 0 if that is unknown.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1036,13 @@ func (x *Checkpoint) GetIsReleased() bool {
 func (x *Checkpoint) GetLaterLogBytes() uint64 {
 	if x != nil {
 		return x.LaterLogBytes
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetStoreVersion() uint64 {
+	if x != nil {
+		return x.StoreVersion
 	}
 	return 0
 }
@@ -2121,14 +2129,15 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
 	"\x0eancestor_count\x18\x03 \x01(\rR\rancestorCount\x12'\n" +
-	"\x0fmissing_indexes\x18\x04 \x03(\rR\x0emissingIndexes\"\x94\x01\n" +
+	"\x0fmissing_indexes\x18\x04 \x03(\rR\x0emissingIndexes\"\xb9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
 	"\fstate_digest\x18\x02 \x01(\fR\vstateDigest\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
 	"isReleased\x12&\n" +
-	"\x0flater_log_bytes\x18\x04 \x01(\x04R\rlaterLogBytes\"\xda\b\n" +
+	"\x0flater_log_bytes\x18\x04 \x01(\x04R\rlaterLogBytes\x12#\n" +
+	"\rstore_version\x18\x05 \x01(\x04R\fstoreVersion\"\xda\b\n" +
 	"\x06Status\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x12%\n" +

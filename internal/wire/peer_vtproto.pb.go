@@ -390,6 +390,7 @@ func (m *Checkpoint) CloneVT() *Checkpoint {
 	r.Sequence = m.Sequence
 	r.IsReleased = m.IsReleased
 	r.LaterLogBytes = m.LaterLogBytes
+	r.StoreVersion = m.StoreVersion
 	if rhs := m.StateDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1287,6 +1288,9 @@ func (this *Checkpoint) EqualVT(that *Checkpoint) bool {
 		return false
 	}
 	if this.LaterLogBytes != that.LaterLogBytes {
+		return false
+	}
+	if this.StoreVersion != that.StoreVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2988,6 +2992,11 @@ func (m *Checkpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.LaterLogBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LaterLogBytes))
 		i--
@@ -4376,6 +4385,9 @@ func (m *Checkpoint) SizeVT() (n int) {
 	}
 	if m.LaterLogBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LaterLogBytes))
+	}
+	if m.StoreVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7052,6 +7064,25 @@ func (m *Checkpoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LaterLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreVersion", wireType)
+			}
+			m.StoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11440,6 +11471,25 @@ func (m *Checkpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LaterLogBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreVersion", wireType)
+			}
+			m.StoreVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

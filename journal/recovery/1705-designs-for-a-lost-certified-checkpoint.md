@@ -1,7 +1,7 @@
 # Designs for a certified checkpoint that restarts lose (open)
 
 1436 left this case, and `TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart` shows that it halts five correct members. Three of them state the certified checkpoint X, but after a restart each holds only its latest.
-One has skipped Y1 by a snapshot, and another has not reached Y2, so neither has three statements. The other two lag before X, and the log is gone. I wrote no code for any of these designs.
+One has skipped Y1 by a snapshot, and another has not reached Y2, so neither has three statements. The other two lag before X, and the log is gone. I wrote no code for any of these designs then. 2000 built the first, whose obstacle was a wrong guess.
 
 | Design | Obstacle |
 |---|---|

@@ -1,6 +1,6 @@
 # Restarts leave nobody who serves the certified checkpoint
 
-Predicted in 1436, and shown in the simulator, but not on real processes. **Open.**
+Predicted in 1436, and shown in the simulator, but not on real processes. Fixed in 2000.
 
 **Symptom.** Two members miss a rotation and 20 puts. Two liars make one of the other three skip a checkpoint, and stop. After a restart of those three, five correct members with intact disks save nothing. If one of the three keeps running, service resumes.
 

@@ -39,3 +39,4 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [1874-certified-checkpoint-after-restarts](1874-certified-checkpoint-after-restarts.md) | Restarts leave nobody who serves the certified checkpoint |
 | [1875-installation-before-the-digest-is-synced](1875-installation-before-the-digest-is-synced.md) | A snapshot overwrote a checkpoint whose digest was not synced |
 | [1741-pacer-measures-its-own-pauses](1741-pacer-measures-its-own-pauses.md) | A catch-up fetched one large block per second (seed 5000744) |
+| [2000-pinned-checkpoints-outlast-a-restart](2000-pinned-checkpoints-outlast-a-restart.md) | Pinned checkpoints outlast a restart |

@@ -40,6 +40,7 @@ type checkpointState struct {
 	// digests is durable. It outlasts the pins, which a restart loses: a member that is ahead of the
 	// others must still vouch for the checkpoint that they can serve.
 	digests []*wire.Checkpoint
+	earlier earlierCheckpoints
 	// pending holds the frozen checkpoints that are not durable yet, oldest first.
 	pending      []*mvcc.PendingCheckpoint
 	isPersisting bool
@@ -71,8 +72,16 @@ func (c *checkpointState) getLatestSequence() uint64 {
 // addSnapshot pins a checkpoint that has become durable, and remembers its digest.
 func (c *checkpointState) addSnapshot(snapshot *mvcc.Snapshot) {
 	c.pinned = append(c.pinned, snapshot)
-	if len(c.digests) == 0 || c.digests[len(c.digests)-1].Sequence < snapshot.Sequence {
-		digest := &wire.Checkpoint{Sequence: snapshot.Sequence, StateDigest: snapshot.Digest[:]}
+	digest := &wire.Checkpoint{
+		Sequence: snapshot.Sequence, StateDigest: snapshot.Digest[:], StoreVersion: snapshot.GetVersionNumber(),
+	}
+	isSame := func(entry *wire.Checkpoint) bool {
+		return entry.Sequence == digest.Sequence && bytes.Equal(entry.StateDigest, digest.StateDigest)
+	}
+	if index := slices.IndexFunc(c.digests, isSame); index >= 0 {
+		c.digests = slices.Clone(c.digests) // A record that is not written yet may refer to the slice.
+		c.digests[index] = digest
+	} else if len(c.digests) == 0 || c.digests[len(c.digests)-1].Sequence < snapshot.Sequence {
 		if c.digests = append(slices.Clip(c.digests), digest); len(c.digests) > maxStatedDigestCount {
 			c.digests = slices.Delete(c.digests, 1, 2) // The first is the last that q members have stated.
 		}
@@ -149,6 +158,7 @@ func (n *Node) persistNextCheckpoint() {
 func (n *Node) maintainCheckpoints() {
 	n.checkStateDigests()
 	n.releaseCheckpoints(recentCheckpointCount)
+	n.reopenEarlierCheckpoint()
 	n.backups.expireLease(n.clock.Now)
 
 	latest := n.checkpoints.getLatestSequence()
@@ -206,7 +216,7 @@ func (n *Node) releaseCheckpoints(keptCount int) {
 	pinned := n.checkpoints.pinned
 	var kept []*mvcc.Snapshot
 	for index, snapshot := range pinned {
-		isCertified := snapshot.Sequence == n.checkpoints.retainedSequence
+		isCertified := snapshot.Sequence == n.checkpoints.retainedSequence || n.checkpoints.mayBeCertified(snapshot.Sequence)
 		isNeeded := len(pinned)-index <= keptCount || isCertified || n.isLeased(snapshot.Sequence)
 		// A peer's copy replaces a damaged checkpoint of the same sequence number.
 		if isReplaced := index+1 < len(pinned) && pinned[index+1].Sequence == snapshot.Sequence; isNeeded && !isReplaced {

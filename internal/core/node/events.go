@@ -233,6 +233,8 @@ const (
 	NoticeStateRepaired     NoticeKind = "state_repaired"
 	NoticeCheckpointSaved   NoticeKind = "checkpoint_saved"
 	NoticeLogSpillFailed    NoticeKind = "log_spill_failed"
+	// NoticeCheckpointNotReopened reports that a checkpoint from before the start is no longer on the disk.
+	NoticeCheckpointNotReopened NoticeKind = "checkpoint_not_reopened"
 )
 
 // Changes describes the blocks that were executed since the previous Effects, for watches (R6).

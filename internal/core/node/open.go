@@ -82,6 +82,7 @@ func (n *Node) restore(config Config) error {
 	snapshot := n.machine.GetDatabase().OpenDurableSnapshot()
 	if snapshot != nil {
 		n.checkpoints.addSnapshot(snapshot)
+		n.checkpoints.earlier.endSequence = snapshot.Sequence
 	}
 	if err := n.resumeConsensus(&replay, config.TrustedMembers); err != nil {
 		return err

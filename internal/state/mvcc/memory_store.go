@@ -3,6 +3,7 @@ package mvcc
 import (
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,18 +29,35 @@ type MemoryStore struct {
 	damagedValues atomic.Pointer[map[*memoryValue]bool]
 	// OpenSnapshotCount counts the snapshots that are not released, for which a store on disk keeps files.
 	OpenSnapshotCount atomic.Int64
+
+	versionNumber uint64
+	// openSnapshots holds the snapshots that are not released, and earlierVersions those of the store's origin in Clone.
+	openSnapshots   map[*tree]uint64
+	earlierVersions map[uint64]*tree
 }
 
 // NewMemoryStore returns an empty MemoryStore.
 func NewMemoryStore() *MemoryStore {
-	return &MemoryStore{records: btree.NewMap[string, *memoryValue](treeDegree), staged: map[wire.Digest]Range{}}
+	return newMemoryStore(btree.NewMap[string, *memoryValue](treeDegree))
 }
 
-// Clone returns, in constant time, an independent store with what would survive a crash now.
+func newMemoryStore(records *tree) *MemoryStore {
+	return &MemoryStore{
+		records: records, staged: map[wire.Digest]Range{},
+		openSnapshots: map[*tree]uint64{}, earlierVersions: map[uint64]*tree{},
+	}
+}
+
+// Clone returns an independent store with what would survive a crash now.
 func (s *MemoryStore) Clone() *MemoryStore {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	clone := &MemoryStore{records: s.records.Copy(), staged: map[wire.Digest]Range{}}
+	clone := newMemoryStore(s.records.Copy())
+	clone.versionNumber = s.versionNumber
+	maps.Copy(clone.earlierVersions, s.earlierVersions)
+	for records, number := range s.openSnapshots {
+		clone.earlierVersions[number] = records
+	}
 	clone.damagedValues.Store(s.damagedValues.Load())
 	return clone
 }
@@ -55,8 +73,39 @@ func (s *MemoryStore) SetWriteError(err error) {
 func (s *MemoryStore) OpenSnapshot() (StoreSnapshot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.addSnapshot(s.records, s.versionNumber), nil
+}
+
+func (s *MemoryStore) addSnapshot(records *tree, versionNumber uint64) memorySnapshot {
+	snapshot := memorySnapshot{records: records.Copy(), store: s, versionNumber: versionNumber}
 	s.OpenSnapshotCount.Add(1)
-	return memorySnapshot{records: s.records.Copy(), store: s}, nil
+	s.openSnapshots[snapshot.records] = versionNumber
+	return snapshot
+}
+
+// OpenEarlierSnapshot implements Store.
+func (s *MemoryStore) OpenEarlierSnapshot(versionNumber uint64) (StoreSnapshot, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	records := s.earlierVersions[versionNumber]
+	if records == nil {
+		return nil, fmt.Errorf("store version %d is released", versionNumber)
+	}
+	return s.addSnapshot(records, versionNumber), nil
+}
+
+// CountEarlierVersions returns the number of versions that OpenEarlierSnapshot accepts.
+func (s *MemoryStore) CountEarlierVersions() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.earlierVersions)
+}
+
+// ReleaseEarlierVersions implements Store.
+func (s *MemoryStore) ReleaseEarlierVersions() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	clear(s.earlierVersions)
 }
 
 // ApplyCommit implements Store.
@@ -78,6 +127,7 @@ func (s *MemoryStore) ApplyCommit(commit Commit) error {
 }
 
 func (s *MemoryStore) applyWrites(writes []Write, summarize Summarizer) {
+	s.versionNumber++
 	for _, write := range writes {
 		if write.Value == nil {
 			s.records.Delete(string(write.Key))
@@ -136,8 +186,9 @@ func (s *MemoryStore) InstallRanges(ids []wire.Digest) error {
 }
 
 type memorySnapshot struct {
-	records *tree
-	store   *MemoryStore
+	records       *tree
+	store         *MemoryStore
+	versionNumber uint64
 }
 
 func (s memorySnapshot) Get(key []byte) ([]byte, error) {
@@ -195,7 +246,14 @@ func (s memorySnapshot) FindSummary(key []byte) []byte {
 	return nil
 }
 
-func (s memorySnapshot) Release() { s.store.OpenSnapshotCount.Add(-1) }
+func (s memorySnapshot) GetVersionNumber() uint64 { return s.versionNumber }
+
+func (s memorySnapshot) Release() {
+	s.store.mutex.Lock()
+	defer s.store.mutex.Unlock()
+	s.store.OpenSnapshotCount.Add(-1)
+	delete(s.store.openSnapshots, s.records)
+}
 
 func ascendRange(records *tree, start, end []byte, visit func(key string, value *memoryValue) bool) {
 	records.Ascend(string(start), func(key string, value *memoryValue) bool {

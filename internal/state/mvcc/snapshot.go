@@ -31,6 +31,31 @@ func (d *Database) OpenDurableSnapshot() *Snapshot {
 	return newSnapshot(d.current.base)
 }
 
+// OpenEarlierSnapshot returns the checkpoint with digest that the previous process had pinned under versionNumber.
+func (d *Database) OpenEarlierSnapshot(versionNumber uint64, digest wire.Digest) (*Snapshot, error) {
+	stored, err := d.store.OpenEarlierSnapshot(versionNumber)
+	if err != nil {
+		return nil, err
+	}
+	table, err := loadChunkTable(stored)
+	if err == nil && table.digest != digest {
+		err = fmt.Errorf("store version %d has digest %s, expected %s", versionNumber, table.digest, digest)
+	}
+	if err != nil {
+		stored.Release()
+		return nil, err
+	}
+	durable := d.newBase(stored, table)
+	defer durable.release()
+	return newSnapshot(durable), nil
+}
+
+// ReleaseEarlierSnapshots ends the use of OpenEarlierSnapshot.
+func (d *Database) ReleaseEarlierSnapshots() { d.store.ReleaseEarlierVersions() }
+
+// GetVersionNumber returns the argument of Database.OpenEarlierSnapshot.
+func (s *Snapshot) GetVersionNumber() uint64 { return s.base.snapshot.GetVersionNumber() }
+
 // GetChunkCount returns the number of chunks, which is at least 1.
 func (s *Snapshot) GetChunkCount() int { return len(s.base.table.chunks) }
 

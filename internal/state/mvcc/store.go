@@ -104,12 +104,19 @@ type StoreSnapshot interface {
 	// RepairValues takes the original values of damaged keys, in key order. It makes them readable in every
 	// version that has them, and durable if the newest one does.
 	RepairValues(records []Write) error
+	// GetVersionNumber returns the argument of Store.OpenEarlierSnapshot.
+	GetVersionNumber() uint64
 	Release()
 }
 
 // Store is a durable ordered key-value space. It is safe for concurrent use.
 type Store interface {
 	OpenSnapshot() (StoreSnapshot, error)
+	// OpenEarlierSnapshot opens a version that had a snapshot when the previous process ended. It can take as long as
+	// a start. Every such version stays on the disk, also across further restarts, until ReleaseEarlierVersions.
+	OpenEarlierSnapshot(versionNumber uint64) (StoreSnapshot, error)
+	// ReleaseEarlierVersions waits for no I/O. Snapshots that are open stay readable.
+	ReleaseEarlierVersions()
 	// ApplyCommit applies the writes atomically and durably. Snapshots stay readable meanwhile.
 	ApplyCommit(commit Commit) error
 	// StageRange stores content under id, outside the key space. Staged ranges need not survive a restart,

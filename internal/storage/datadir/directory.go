@@ -206,7 +206,8 @@ func (d *Directory) OpenWAL() (*wal.WAL, []*wire.Record, error) {
 
 // OpenStore is kvstore.Open on this directory's state store. logger may be nil.
 func (d *Directory) OpenStore(logger *slog.Logger) (*kvstore.Store, error) {
-	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), kvstore.Options{Logger: logger})
+	options := kvstore.Options{Logger: logger, KeepsEarlierVersions: true}
+	return kvstore.Open(d.fileSystem, d.joinPath(stateDirectoryName), options)
 }
 
 // OpenTemporaryStore is OpenStore for an offline command's copy, whose writes fail on a full disk.

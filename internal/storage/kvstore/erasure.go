@@ -52,6 +52,6 @@ func (p *erasurePass) runStep(s *Store) error {
 		return s.runCommit(mvcc.Commit{Batches: func(func([]mvcc.Write, error) bool) {}})
 	default:
 		p.lastOldHeader = nil
-		return s.removeUnusedValueFiles()
+		return s.removeUnusedFiles()
 	}
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/storage/kvstore/keyindex"
 )
 
-// loadFiles rebuilds the index, opens its value files and removes all other files. It reads no value.
-func (s *Store) loadFiles() error {
+// loadFiles rebuilds the index, opens its value files and removes the unneeded files. It reads no value.
+func (s *Store) loadFiles(keepsEarlierVersions bool) error {
 	// A killed process may have renamed an index file without a sync.
 	if err := s.files.syncDirectory(); err != nil {
 		return err
@@ -35,12 +35,13 @@ func (s *Store) loadFiles() error {
 		}
 		return s.commitIndex(keyindex.Tree{}, indexFile{indexHeader: indexHeader{number: 1, cycle: 1}})
 	}
-	ranges, err := s.rebuildRanges(indexNumbers[len(indexNumbers)-1])
+	ranges, headers, err := s.files.rebuildRanges(indexNumbers[len(indexNumbers)-1])
 	if errors.Is(err, diskfile.ErrCorrupt) {
 		return s.openWithoutIndex(err, indexNumbers, valueNumbers)
 	} else if err != nil {
 		return err
 	}
+	s.indexHeaders = headers
 	index, usages := joinRanges(ranges)
 	for number, usage := range usages {
 		if err := s.values.openFile(number, usage.liveBytes, usage.endOffset); err != nil {
@@ -49,8 +50,12 @@ func (s *Store) loadFiles() error {
 		s.values.lastNumber = max(s.values.lastNumber, number)
 	}
 	s.publishIndex(index)
+	if keepsEarlierVersions {
+		s.keepEarlierFiles(valueNumbers)
+	}
+	s.obsoleteIndexNumbers = slices.DeleteFunc(indexNumbers, s.current.hasIndexFile)
 	return errors.Join(
-		s.removeFilesExcept(indexNumbers, indexFileSuffix, func(number uint64) bool { return number >= s.indexHeaders[0].number }),
+		s.removeUnusedFiles(),
 		s.removeFilesExcept(valueNumbers, valueFileSuffix, func(number uint64) bool { return s.values.files[number] != nil }))
 }
 
@@ -87,19 +92,18 @@ type rebuiltRange struct {
 }
 
 // rebuildRanges reads the index files from lastNumber downward until their ranges cover the key space,
-// and sets indexHeaders. Each range is merged with the changes of all later files, in parallel.
-func (s *Store) rebuildRanges(lastNumber uint64) ([]*rebuiltRange, error) {
-	var ranges []*rebuiltRange
+// and returns their headers, oldest first. Each range is merged with the changes of all later files, in parallel.
+func (f *storeFiles) rebuildRanges(lastNumber uint64) (ranges []*rebuiltRange, headers []indexHeader, _ error) {
 	var laterChanges [][]keyindex.Leaf
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for number, isCovered := lastNumber, false; !isCovered; number-- {
-		file, err := s.files.readIndexFile(number)
+		file, err := f.readIndexFile(number)
 		if err != nil {
-			return nil, errors.Join(err, group.Wait())
+			return nil, nil, errors.Join(err, group.Wait())
 		}
-		s.indexHeaders = slices.Insert(s.indexHeaders, 0, file.indexHeader)
-		newest, rebuilt := s.getLastHeader(), &rebuiltRange{start: file.start, end: file.end, usages: valueFileUsages{}}
+		headers = slices.Insert(headers, 0, file.indexHeader)
+		newest, rebuilt := headers[len(headers)-1], &rebuiltRange{start: file.start, end: file.end, usages: valueFileUsages{}}
 		if isCovered = newest.supersedes(file.getPredecessor()); isCovered && file.cycle < newest.cycle {
 			rebuilt.start = newest.end // The newest cycle has replaced the rest.
 		}
@@ -110,7 +114,7 @@ func (s *Store) rebuildRanges(lastNumber uint64) ([]*rebuiltRange, error) {
 		})
 		ranges, laterChanges = append(ranges, rebuilt), slices.Insert(laterChanges, 0, file.changes)
 	}
-	return ranges, group.Wait()
+	return ranges, headers, group.Wait()
 }
 
 func (r *rebuiltRange) mergeRuns(runs [][]keyindex.Leaf) {

@@ -145,7 +145,9 @@ func TestRestoreReplacesFilesThatWereDamagedBeforeStart(t *testing.T) {
 		for suffix, number := range map[string]uint64{valueFileSuffix: 1, indexFileSuffix: 2} {
 			t.Run(name+" "+suffix, func(t *testing.T) {
 				directory := openDirectory(t, vfs.NewMem())
-				store, _, _ := openWithCheckpoint(t, directory)
+				store, written, _ := openWithCheckpoint(t, directory)
+				written.Close() // It pins the empty version, at which the store would open without its newest file.
+				require.NoError(t, store.runWrite(store.removeUnusedFiles))
 				require.NoError(t, store.Close())
 				damageFile(t, directory.fileSystem, store.files.getPath(number, suffix))
 				store, err := directory.openStore()

@@ -15,7 +15,15 @@ type storeVersion struct {
 	// files holds the value files that index refers to. They stay while snapshotCount is positive.
 	files         map[uint64]*valueFile
 	snapshotCount atomic.Int64
+	// The index files from firstIndexNumber through lastIndexNumber hold index. They stay for as long.
+	firstIndexNumber, lastIndexNumber uint64
 }
+
+func (v *storeVersion) hasIndexFile(number uint64) bool {
+	return v.firstIndexNumber <= number && number <= v.lastIndexNumber
+}
+
+func (v *storeVersion) GetVersionNumber() uint64 { return v.lastIndexNumber }
 
 // OpenSnapshot implements mvcc.Store.
 func (s *Store) OpenSnapshot() (mvcc.StoreSnapshot, error) {

@@ -96,7 +96,7 @@ func (s *Store) DiscardRange(id wire.Digest) error {
 				return err
 			}
 		}
-		return s.removeUnusedValueFiles()
+		return s.removeUnusedFiles()
 	})
 }
 

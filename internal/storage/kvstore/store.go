@@ -30,6 +30,8 @@ type Options struct {
 	Logger *slog.Logger
 	// IsTemporary makes a write fail instead of waiting for disk space or a file descriptor.
 	IsTemporary bool
+	// KeepsEarlierVersions makes Open leave the files of earlier versions until ReleaseEarlierVersions.
+	KeepsEarlierVersions bool
 }
 
 // Store implements mvcc.Store with an index of all keys in memory and the values in append-only
@@ -45,7 +47,9 @@ type Store struct {
 	values     valueLog
 	// indexHeaders describes the index files that are needed, oldest first. It is not empty.
 	indexHeaders []indexHeader
-	staged       map[wire.Digest]stagedRange
+	// obsoleteIndexNumbers lists the index files that current does not need, and that are not removed yet.
+	obsoleteIndexNumbers []uint64
+	staged               map[wire.Digest]stagedRange
 	// unloaded is not nil from a start with a damaged index until the next commit.
 	unloaded *unloadedFiles
 	// olderVersions holds the predecessors of current that may still have snapshots.
@@ -54,6 +58,8 @@ type Store struct {
 	// versionMutex makes loading current and counting its snapshot atomic. Writers hold both mutexes.
 	versionMutex sync.Mutex
 	current      *storeVersion
+	// earlierFiles stands for the versions from before Open, and counts as a snapshot. It may be nil.
+	earlierFiles *storeVersion
 
 	// readMutex is held for reading while a snapshot reads a file, so that Close can wait for that.
 	readMutex sync.RWMutex
@@ -79,7 +85,7 @@ func Open(fileSystem vfs.FS, path string, options Options) (*Store, error) {
 	s.guard.isTemporary = options.IsTemporary
 	s.files = storeFiles{fileSystem: fileSystem, path: path, guard: &s.guard, directory: directory}
 	s.values = valueLog{directory: &s.files, targetFileBytes: defaultValueFileBytes, files: map[uint64]*valueFile{}}
-	if err := s.loadFiles(); err != nil {
+	if err := s.loadFiles(options.KeepsEarlierVersions); err != nil {
 		return nil, errors.Join(fmt.Errorf("open state store: %w", err), s.Close())
 	}
 	return s, nil
@@ -131,17 +137,25 @@ func (s *Store) commitIndex(index keyindex.Tree, file indexFile) error {
 	if err := s.files.writeIndexFile(file); err != nil {
 		return err
 	}
-	s.publishIndex(index)
 	for s.indexHeaders = append(s.indexHeaders, file.indexHeader); file.supersedes(s.indexHeaders[0]); s.indexHeaders = s.indexHeaders[1:] {
-		if err := s.files.removeFile(s.indexHeaders[0].number, indexFileSuffix); err != nil {
+		s.obsoleteIndexNumbers = append(s.obsoleteIndexNumbers, s.indexHeaders[0].number)
+	}
+	s.publishIndex(index)
+	return errors.Join(s.removeUnloadedFiles(), s.removeUnusedFiles())
+}
+
+// removeUnusedFiles spares the index files of a version with snapshots too, so that a later process can open it.
+func (s *Store) removeUnusedFiles() error {
+	s.olderVersions = slices.DeleteFunc(s.olderVersions, func(version *storeVersion) bool { return version.snapshotCount.Load() == 0 })
+	var keptNumbers []uint64
+	for _, number := range s.obsoleteIndexNumbers {
+		if slices.ContainsFunc(s.olderVersions, func(version *storeVersion) bool { return version.hasIndexFile(number) }) {
+			keptNumbers = append(keptNumbers, number)
+		} else if err := s.files.removeFile(number, indexFileSuffix); err != nil {
 			return err
 		}
 	}
-	return errors.Join(s.removeUnloadedFiles(), s.removeUnusedValueFiles())
-}
-
-func (s *Store) removeUnusedValueFiles() error {
-	s.olderVersions = slices.DeleteFunc(s.olderVersions, func(version *storeVersion) bool { return version.snapshotCount.Load() == 0 })
+	s.obsoleteIndexNumbers = keptNumbers
 	return s.values.removeUnusedFiles(func(number uint64) bool {
 		hasFile := func(version *storeVersion) bool { return version.files[number] != nil }
 		return hasFile(s.current) || slices.ContainsFunc(s.olderVersions, hasFile)
@@ -150,6 +164,7 @@ func (s *Store) removeUnusedValueFiles() error {
 
 func (s *Store) publishIndex(index keyindex.Tree) {
 	version := &storeVersion{store: s, index: index, files: make(map[uint64]*valueFile, len(s.values.files))}
+	version.firstIndexNumber, version.lastIndexNumber = s.indexHeaders[0].number, s.getLastHeader().number
 	for number, file := range s.values.files {
 		if file.liveBytes > 0 {
 			version.files[number] = file

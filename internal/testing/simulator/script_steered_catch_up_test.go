@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -190,26 +189,37 @@ func TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation(t *testing.T
 	require.NoError(t, putAfterPowerLoss(true), "C2 violated")
 }
 
-// A restart keeps only the latest checkpoint, and the WAL's blocks. One member that keeps running is the control.
+// The lagging members start last, so no earlier process of a holder has served them.
 func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
-	putAfterRestarts := func(members ...int) *Write {
-		s := startClusterWithSkippedCheckpoint(t, 20, nil)
-		for _, member := range members {
-			s.Kill(member)
-		}
-		for member := range 5 {
-			s.Start(member)
-		}
-		write := s.PutFromIdleClient(1)
-		s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
-		require.NoError(t, s.GetError())
-		return write
+	for _, restartCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
+			s := startClusterWithSkippedCheckpoint(t, 20, nil)
+			for restartIndex := range restartCount {
+				if restartIndex > 0 {
+					require.NoError(t, s.RunFor(3*time.Second))
+				}
+				for member := range 3 {
+					s.Kill(member)
+				}
+				for member := range 3 {
+					s.Start(member)
+				}
+			}
+			s.Start(3)
+			s.Start(4)
+			write := s.PutFromIdleClient(1)
+			require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C2 violated")
+
+			for range 2 * 3 { // Twice the recent checkpoints.
+				requireSavedPut(t, s, 0)
+			}
+			require.NoError(t, s.RunFor(3*time.Second))
+			for member := range 3 {
+				store := s.machines[member].disk.store
+				require.Zero(t, store.CountEarlierVersions(), "member=%d", member)
+			}
+		})
 	}
-	require.True(t, putAfterRestarts(0, 1).IsDone)
-	write := putAfterRestarts(0, 1, 2)
-	knownbugtest.ExpectFailure(t, `five correct members saved no put`, func(t require.TestingT) {
-		require.True(t, write.IsDone, "five correct members saved no put")
-	})
 }
 
 func TestC8SourceThatSendsOtherBytesIsNotAskedAgain(t *testing.T) {

@@ -3,6 +3,10 @@ package verification
 // replicaGuards are those of the node, its catch-up and its front end.
 var replicaGuards = []guard{
 	{
+		"c2_restart_loses_certified_checkpoint", "TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart", "C2 violated",
+		skipStatement(nodePackage+"/checkpoints.go", "n.reopenEarlierCheckpoint()"),
+	},
+	{
 		"k6_statements_outlive_binding", "TestK3PeerBindingAndItsStatementsEnd", "K6 violated",
 		skipStatement(nodePackage+"/peers.go", "n.core.ForgetMember(member, isDisconnected)"),
 	},
