@@ -13,4 +13,4 @@ While a candidate is pending, the hand-over does not cover the current list eith
 
 **Tests.** `TestM9RemovalCountsPendingCandidates` and `TestM9RemovalBesideCandidateCountsStoppedVoters`. Both fail without the fix.
 
-**Known issue,** listed after a review. `TestRemovalAndPendingReplacementLeaveFirstListNoQuorum` shows the limit in the simulator: both hand-overs end, and six of the nine voters could then vote under the first list. No fork was run.
+**Known issue,** listed after a review. `TestRemovalAndPendingReplacementLeaveFirstListNoQuorum` shows the limit in the simulator: both hand-overs end, and six of the nine voters could then vote under the first list. No fork was run. 2001 fixes that schedule.

@@ -33,7 +33,8 @@ func (n *Node) reopenEarlierCheckpoint() {
 	}
 	for _, entry := range checkpoints.digests {
 		isCandidate := checkpoints.mayBeCertified(entry.Sequence) && entry.StoreVersion != 0
-		if isCandidate && !slices.Contains(checkpoints.earlier.attemptedSequences, entry.Sequence) && n.isCheckpointInstallable(entry) {
+		isAttempted := slices.Contains(checkpoints.earlier.attemptedSequences, entry.Sequence)
+		if isCandidate && !isAttempted && n.isCheckpointInstallable(entry) {
 			checkpoints.earlier.attemptedSequences = append(checkpoints.earlier.attemptedSequences, entry.Sequence)
 			n.startReopening(entry)
 		}

@@ -28,30 +28,6 @@ func (n *Node) confirmMemberList() {
 	}
 }
 
-// isPromotionPremature reports that this replica is a candidate, and that the voters which would miss its promotion
-// could keep a quorum of the current list. The cluster serves while it waits, which it would not in the hand-over (M2).
-func (n *Node) isPromotionPremature() bool {
-	// Any member may hold a command that was sent, so withholding its repetition would prevent nothing.
-	if !n.members.IsCandidate(n.self) || !n.keys.submitTime.IsZero() {
-		return false
-	}
-	if n.promotedMembers == nil || n.promotedMembers.Version != n.members.Version+1 {
-		next, err := n.members.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(n.self)})
-		if err != nil {
-			return true
-		}
-		n.promotedMembers = next
-	}
-	currentCount := 0
-	for member, status := range n.core.GetCountedStatuses() {
-		isCurrent := status.GetIsSynchronized() && !status.IsDiskInDoubt && status.Epoch >= n.getEpoch().Number
-		if isCurrent && n.promotedMembers.IsVoter(member) {
-			currentCount++
-		}
-	}
-	return currentCount < n.members.ComputeRetirementSize(n.promotedMembers)
-}
-
 func (n *Node) getConfirmedSteps() []*wire.MemberListStep {
 	return n.memberListSteps[:min(n.confirmedListVersion, uint64(len(n.memberListSteps)))]
 }

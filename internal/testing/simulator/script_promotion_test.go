@@ -37,6 +37,60 @@ func TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum(t *testing.T) {
 	}
 }
 
+// addCandidates returns a function that connects the replica of one candidate. replacedMembers has an entry for each.
+func addCandidates(t *testing.T, voterCount int, replacedMembers ...int) (*Simulation, func(candidate int)) {
+	t.Helper()
+	options := DefaultOptions(voterCount)
+	options.SpareCount = len(replacedMembers)
+	s := startClusterWithOptions(t, options)
+	isConnected := map[int]bool{}
+	dropMessages(s, func(packet Packet) bool {
+		isCutOff := func(member int) bool { return member >= voterCount && !isConnected[member] }
+		return isCutOff(packet.From) || isCutOff(packet.To)
+	})
+	for index, replaced := range replacedMembers {
+		s.AddMember(voterCount+index, replaced)
+		waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsCandidate(voterCount + index) })
+		requireSavedPut(t, s, 0)
+	}
+	return s, func(candidate int) { isConnected[candidate] = true }
+}
+
+func TestM9CandidatesTogetherLeaveFirstListNoQuorum(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		voterCount               int
+		replaced, order, stopped []int
+		interval                 time.Duration
+	}{
+		"replacement first":  {7, []int{6, -1}, []int{7, 8}, []int{4, 5}, time.Second},
+		"replacement second": {7, []int{-1, 6}, []int{8, 7}, []int{4, 5}, time.Second},
+		"additions in turn":  {4, []int{-1, -1, -1}, []int{6, 5, 4}, []int{3}, time.Second},
+		"additions at once":  {4, []int{-1, -1, -1}, []int{4, 5, 6}, []int{3}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, connectCandidate := addCandidates(t, testCase.voterCount, testCase.replaced...)
+			firstList := s.ledger.getLatestEpoch().MemberList
+			for _, member := range testCase.stopped {
+				s.Kill(member)
+			}
+			for _, candidate := range testCase.order {
+				connectCandidate(candidate)
+				require.NoError(t, s.RunFor(testCase.interval))
+			}
+			require.NoError(t, s.RunFor(3*time.Second))
+			voterCount := firstList.CountPossibleVoters(testCase.stopped, s.ledger.getLatestEpoch().MemberList)
+			require.Less(t, voterCount, firstList.GetQuorumSize(), "M9 violated")
+			requireSavedPut(t, s, 0)
+
+			s.Start(testCase.stopped[0])
+			for _, candidate := range testCase.order {
+				waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(candidate) })
+			}
+			requireSavedPut(t, s, 0)
+		})
+	}
+}
+
 func TestM9FaultyMembersCannotBlockTheirOwnReplacement(t *testing.T) {
 	s := startClusterWithSpare(t, 7)
 	s.Kill(5)
@@ -107,10 +161,12 @@ func TestRemovalAndPendingReplacementLeaveFirstListNoQuorum(t *testing.T) {
 	}
 	waitUntil(t, s, func() bool { return !s.ledger.getLatestEpoch().IsVoter(removed) })
 	connectCandidate()
-	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
+	require.NoError(t, s.RunFor(3*time.Second))
 	requireSavedPut(t, s, 0)
 	voterCount := firstList.CountPossibleVoters(lagging, s.ledger.getLatestEpoch().MemberList)
-	knownbugtest.ExpectFailure(t, `^"6" is not less than "6"`, func(t require.TestingT) {
-		require.Less(t, voterCount, firstList.GetQuorumSize())
-	})
+	require.Less(t, voterCount, firstList.GetQuorumSize(), "M9 violated")
+
+	s.Start(lagging[0])
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
+	requireSavedPut(t, s, 0)
 }

@@ -3,6 +3,10 @@ package verification
 // replicaGuards are those of the node, its catch-up and its front end.
 var replicaGuards = []guard{
 	{
+		"m9_candidate_ignores_earlier_lists", "TestM9CandidatesTogetherLeaveFirstListNoQuorum", "M9 violated",
+		forceFalse(nodePackage+"/promotion.go", "n.canRegainQuorum(earlier, following)"),
+	},
+	{
 		"c2_restart_loses_certified_checkpoint", "TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart", "C2 violated",
 		skipStatement(nodePackage+"/checkpoints.go", "n.reopenEarlierCheckpoint()"),
 	},

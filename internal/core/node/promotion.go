@@ -1,0 +1,92 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// promotionLists holds the member lists that a candidate compares before it sends its first INSTALL-KEYS (M9).
+type promotionLists struct {
+	// candidacy holds the lists since the candidate's addition, up to the current one. The addition's approvers
+	// have checked the earlier ones.
+	candidacy []*membership.MemberList
+	// promoted follows the current list by the candidate's promotion.
+	promoted *membership.MemberList
+	// jointlyPromoted also promotes the candidates with lower indexes. Of those that send their commands at the same
+	// time, the last has thus checked the result of all.
+	jointlyPromoted *membership.MemberList
+}
+
+// buildPromotionLists requires that this replica is a candidate in the list to which memberListSteps leads.
+func (n *Node) buildPromotionLists() (_ *promotionLists, err error) {
+	lists, members := &promotionLists{}, n.genesis.Epoch.MemberList
+	for {
+		if lists.candidacy = append(lists.candidacy, members); !members.IsCandidate(n.self) {
+			lists.candidacy = nil
+		}
+		if members.Version == n.members.Version {
+			break
+		}
+		if members, err = members.ApplyStep(n.memberListSteps[members.Version]); err != nil {
+			return nil, err
+		}
+	}
+	if lists.promoted, err = members.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(n.self)}); err != nil {
+		return nil, err
+	}
+	lists.jointlyPromoted = lists.promoted
+	for member := range n.self {
+		// A step is invalid if member is no candidate, or can no longer be promoted.
+		if next, err := lists.jointlyPromoted.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(member)}); err == nil {
+			lists.jointlyPromoted = next
+		}
+	}
+	return lists, nil
+}
+
+// isPromotionPremature reports that this replica is a candidate, and that the voters which would miss its promotion
+// could keep a quorum of a list. The cluster serves while it waits, which it would not in the hand-over (M2).
+func (n *Node) isPromotionPremature() bool {
+	// Any member may hold a command that was sent, so withholding its repetition would prevent nothing.
+	if !n.members.IsCandidate(n.self) || !n.keys.submitTime.IsZero() {
+		return false
+	}
+	if uint64(len(n.memberListSteps)) != n.members.Version { // The replica has yet to reach that list.
+		return true
+	}
+	if n.promotion == nil || n.promotion.promoted.Version != n.members.Version+1 {
+		var err error
+		if n.promotion, err = n.buildPromotionLists(); err != nil {
+			return true
+		}
+	}
+	var following []int
+	for member, status := range n.core.GetCountedStatuses() {
+		isCurrent := status.GetIsSynchronized() && !status.IsDiskInDoubt && status.Epoch >= n.getEpoch().Number
+		if isCurrent && n.promotion.promoted.IsVoter(member) {
+			following = append(following, member)
+		}
+	}
+	return len(following) < n.members.ComputeRetirementSize(n.promotion.promoted) ||
+		slices.ContainsFunc(n.promotion.candidacy, func(earlier *membership.MemberList) bool {
+			return n.canRegainQuorum(earlier, following)
+		})
+}
+
+// canRegainQuorum reports whether the promotions add to the possible voters of earlier, and those then are a quorum
+// with the help of a remaining voter that is not in following. Without such a voter, waiting would change nothing.
+func (n *Node) canRegainQuorum(earlier *membership.MemberList, following []int) bool {
+	later := n.promotion.jointlyPromoted
+	lagging := slices.DeleteFunc(slices.Clone(earlier.GetVoters()), func(member int) bool {
+		return slices.Contains(following, member) || !n.promotion.promoted.IsVoter(member)
+	})
+	// A company that returns can still vote under earlier with its previous keys.
+	possible := slices.DeleteFunc(slices.Clone(earlier.GetVoters()), func(member int) bool {
+		return !slices.Contains(lagging, member) && n.members.IsVoter(member)
+	})
+	count := earlier.CountPossibleVoters(possible, later)
+	return slices.ContainsFunc(lagging, later.IsVoter) && count >= earlier.GetQuorumSize() &&
+		count > earlier.CountPossibleVoters(possible, n.members)
+}
