@@ -24,3 +24,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [1230-figures-for-the-release](1230-figures-for-the-release.md) | Every run behind the targets, against c46f172, 8a5cf40 and etcd |
 | [1231-figures-of-earlier-releases](1231-figures-of-earlier-releases.md) | Figures that the performance page no longer holds |
 | [1232-large-values-through-a-gateway](1232-large-values-through-a-gateway.md) | Why a put of 1 MiB and the CLI became slower |
+| [2002-where-the-time-goes](2002-where-the-time-goes.md) | Where the time goes at full size |
