@@ -63,3 +63,4 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1950-json-object-counted-as-a-record](1950-json-object-counted-as-a-record.md) | Two overwrites of the record with a JSON object cancelled a revocation |
 | [1951-standbys-refusal-ended-the-start](1951-standbys-refusal-ended-the-start.md) | While the primary was down, a lagging standby's refusal ended the start |
 | [1955-repeated-rollback-to-a-record-of-v0.4.0](1955-repeated-rollback-to-a-record-of-v0.4.0.md) | Two rollbacks to a record of v0.4.0 cancelled a revocation |
+| [2041-rolled-back-record-fulfilled-a-request](2041-rolled-back-record-fulfilled-a-request.md) | A rolled-back record fulfilled a waiting `rotate` |

@@ -75,6 +75,7 @@ func (a *Attempt) BuildPublishedRecord(value []byte, password string) Record {
 	locked := a.LockedRecord
 	record := Record{
 		Generation:         locked.Generation + 1,
+		OriginSequence:     locked.OriginSequence,
 		RequiredGeneration: locked.RequiredGeneration,
 		PublishedUsername:  locked.PendingUsername,
 		PublishedPassword:  password,

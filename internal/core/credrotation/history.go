@@ -52,6 +52,7 @@ func SelectRecord(current StoredRecord, readVersion func(version uint64) (Stored
 		}
 		if previous.Version == 0 { // Any number of rotations may have followed the original, so the period restarts.
 			current.Record.IsUnverified, current.Record.RotationTime = true, time.Time{}
+			current.Record.OriginSequence = 0
 			return current, nil
 		}
 		selected = previous

@@ -19,6 +19,9 @@ type Record struct {
 	IsUnverified bool `json:"is_unverified,omitempty"`
 	// Generation counts the published rotations.
 	Generation uint64 `json:"generation"`
+	// OriginSequence identifies the history that Generation counts. Another begins if the record is discarded, or
+	// rolled back past a lost version. It is 0 until a rotator saves that history, and in a record of v0.4.0.
+	OriginSequence uint64 `json:"origin_sequence,omitempty"`
 	// RequiredGeneration makes rotations due until Generation reaches it, so a request outlives its process.
 	RequiredGeneration uint64 `json:"required_generation,omitempty"`
 	// IsRevoking reports that the rotations up to RequiredGeneration must end every user's password.
@@ -70,6 +73,8 @@ type Policy struct {
 type Observation struct {
 	Record     Record
 	RecordTime time.Time
+	// ChangeSequence is the last block that changed the record's key or the published key.
+	ChangeSequence uint64
 	// PublishedValue is empty if the key has no value, and PublishedUsername also if that is no credential.
 	PublishedValue    []byte
 	PublishedUsername string
@@ -107,6 +112,7 @@ func (o Observation) GetPublishedCredential() Value {
 // CopyRecord returns the record with explicit times, so that saving it again extends neither a period nor a lock.
 func (o Observation) CopyRecord() Record {
 	record := o.Record
+	record.OriginSequence = o.getOriginSequence()
 	if record.RotationTime.IsZero() {
 		record.RotationTime = o.RecordTime
 	}
@@ -114,6 +120,14 @@ func (o Observation) CopyRecord() Record {
 		record.LockTime = o.RecordTime
 	}
 	return record
+}
+
+// getOriginSequence returns the OriginSequence of the next write. Processes that read the same state agree on it.
+func (o Observation) getOriginSequence() uint64 {
+	if o.Record.OriginSequence == 0 && (o.Record.Generation == 0 || o.Record.IsUnverified) {
+		return o.ChangeSequence + 1
+	}
+	return o.Record.OriginSequence
 }
 
 // IsIntact reports whether the key holds the credential of the last publication, and will keep it.

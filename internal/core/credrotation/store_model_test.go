@@ -107,6 +107,7 @@ func (m *storeModel) readObservation() Observation {
 	}
 	o := Observation{
 		Record: stored.Record, RecordTime: stored.CreatedAt, WasRotated: len(m.minEndTimes) > 0,
+		ChangeSequence:    uint64(len(m.keys) + len(m.records)),
 		PublishedUsername: credential.Username, PublishedPassword: credential.Password,
 		PublishedVersion: uint64(len(m.keys)), PublishedTime: m.keys[index].createdAt,
 	}

@@ -53,6 +53,7 @@ func (c *Credential) readStoredSnapshot(ctx context.Context, mayUndelete bool) (
 		return s, err
 	}
 	s.Record, s.RecordTime, s.PublishedValue = stored.Record, stored.CreatedAt, s.published.Value
+	s.ChangeSequence = max(s.state.ChangeSequence, s.published.ChangeSequence)
 	s.IsDestroyed = s.published.IsDestroyed || s.published.CurrentVersion == 0
 	s.PublishedTime = c.findPublicationTime(ctx, s.published)
 	s.PublishedVersion, s.HasExpiry = s.published.CurrentVersion, !s.published.DeletionTime.IsZero()

@@ -52,6 +52,7 @@ func TestCommandEngine(t *testing.T) {
 		"DeletedRecordIsRecovered":         f.testDeletedRecordIsRecovered,
 		"ChangedRecordKeepsRevocation":     f.testChangedRecordKeepsRevocation,
 		"DiscardedRecordRepeatsNoRotation": f.testDiscardedRecordRepeatsNoRotation,
+		"RolledBackRecordIsRotated":        f.testRolledBackRecordIsRotated,
 		"EarlierReleasesLockAfterDelete":   f.testEarlierReleasesLockAfterDelete,
 		"EarlierReleasesRecord":            f.testDeleteWithEarlierReleasesRecord,
 		"DeletedValueStaysUnreadable":      f.testDeletedValueStaysUnreadable,

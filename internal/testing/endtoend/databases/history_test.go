@@ -189,6 +189,34 @@ func (f *fixture) testDiscardedRecordRepeatsNoRotation(t *testing.T) {
 	require.EqualValues(t, 4, f.readSecret(t, rotation.Key).Version)
 }
 
+// testRolledBackRecordIsRotated rolls a destroyed record back during a command's login test, before its first write.
+func (f *fixture) testRolledBackRecordIsRotated(t *testing.T) {
+	directory := t.TempDir()
+	script := `cd "$1"; if [ -e pause ]; then touch paused; while [ -e pause ]; do sleep 0.05; done; fi`
+	rotation, pausePath := buildCommandRotation("old-record", script, directory), filepath.Join(directory, "pause")
+	f.rotateOnce(t, rotation)
+	earlier := f.readSecret(t, getStateKey(rotation))
+	previous := f.rotateOnce(t, rotation)
+	f.commitOperations(t, client.NewDestroy(getStateKey(rotation), f.readSecret(t, getStateKey(rotation)).Version))
+	require.NoError(t, os.WriteFile(pausePath, nil, 0o600))
+	credentials, results := []*rotator.Credential{f.openCredential(t, rotation)}, make(chan rotator.Result, 1)
+	go rotator.RotateNow(t.Context(), credentials, false, func(result rotator.Result) { results <- result })
+	endtoend.WaitUntil(t, func() error { _, err := os.Stat(pausePath + "d"); return err })
+	f.commitOperations(t, client.NewPut(getStateKey(rotation), earlier.Value))
+	require.NoError(t, os.Remove(pausePath))
+	require.NoError(t, (<-results).Err)
+	published := f.readSecret(t, rotation.Key)
+	require.EqualValues(t, 3, published.Version)
+	require.NotContains(t, string(published.Value), previous.Password)
+	require.NotContains(t, string(published.Value), readPublishedPassword(t, earlier.Value))
+}
+
+func readPublishedPassword(t *testing.T, encodedRecord []byte) string {
+	var record credrotation.Record
+	require.NoError(t, json.Unmarshal(encodedRecord, &record))
+	return record.PublishedPassword
+}
+
 // editRecord saves the record of rotation after edit has changed it.
 func (f *fixture) editRecord(t *testing.T, rotation config.Rotation, edit func(*credrotation.Record)) {
 	var record credrotation.Record
