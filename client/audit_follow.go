@@ -25,7 +25,7 @@ const (
 
 // MergedAuditRead is a read, a denied write or a marker, according to the replicas that recorded it.
 type MergedAuditRead struct {
-	// Replica is set only in a marker.
+	// Replica is set only in a marker. Count can be too low, because each read needs only q replicas.
 	AuditRead
 	// ReplicaCount is the number of replicas that recorded it.
 	ReplicaCount int `json:"replica_count"`

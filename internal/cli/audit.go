@@ -37,7 +37,8 @@ Entries that no replica has are named on standard error. The exit status is then
 the oldest ones and --from-index did not ask for them. --timeout applies to each step.
 
 --follow also prints reads and denied writes, with "log":"reads". Those are the replicas' own statements,
-and "replica_count" is the number that recorded each.`,
+and "replica_count" is the number that recorded each. "count" can be too low, because a read needs only
+a quorum of the replicas.`,
 		Example: "  heptad audit --last 20\n  heptad audit --since 24h | grep remove_grant\n  heptad audit --anchored --from-index 16385 >> audit.jsonl",
 		Args:    cobra.NoArgs,
 	}

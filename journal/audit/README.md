@@ -34,3 +34,4 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [1906-gap-of-a-full-disk](1906-gap-of-a-full-disk.md) | Reads that a full disk had dropped left no `gap` after a restart |
 | [1910-caveats-of-audit-records](1910-caveats-of-audit-records.md) | Which caveats of the audit logs break the brief |
 | [1711-denied-apply-with-an-expired-grant](1711-denied-apply-with-an-expired-grant.md) | A denied `access apply` left no record if its first grant had expired (`fix6-23`) |
+| [2043-merged-count-cannot-be-exact](2043-merged-count-cannot-be-exact.md) | No follower can compute an exact `count` from the read logs |
