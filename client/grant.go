@@ -215,15 +215,27 @@ func (s *Session) RevokeGrant(ctx context.Context, scope, grantee string) (Write
 // GetPermissions returns all permissions of the session on a key, a prefix, a namespace or a company, or 0. Test the
 // result with &: it has the bits that a permission includes, such as PermissionPut with PermissionWrite.
 func (s *Session) GetPermissions(ctx context.Context, name string) (Permission, error) {
+	state, err := s.GetPermissionState(ctx, name)
+	return state.Permissions, err
+}
+
+// PermissionState is a result of GetPermissionState. If two for one name are equal, Permissions held between them.
+type PermissionState struct {
+	Permissions Permission
+	LastChange  uint64
+}
+
+// GetPermissionState is GetPermissions with the last block that may have changed the result.
+func (s *Session) GetPermissionState(ctx context.Context, name string) (PermissionState, error) {
 	if !strings.Contains(name, "/") {
 		name += "/"
 	}
 	if _, err := operation.ParseAnyName(name); err != nil {
-		return 0, newInvalidError(err)
+		return PermissionState{}, newInvalidError(err)
 	}
 	query := &wire.Query{Kind: &wire.Query_Permissions{Permissions: &wire.PermissionsQuery{Name: name}}}
 	answer, err := s.read(ctx, name, query)
-	return Permission(answer.Result.GetPermissions()), err
+	return PermissionState{Permissions: Permission(answer.Result.GetPermissions()), LastChange: answer.LastChange}, err
 }
 
 // requirePermission returns ErrDenied unless the session is an operator of the owner of scope, or has permission there.

@@ -48,32 +48,55 @@ func (s *Session) ListGrants(ctx context.Context, filter GrantFilter) ([]ScopedG
 }
 
 func (s *Session) listScopeGrants(ctx context.Context, scope, grantee string) (grants []ScopedGrant, err error) {
-	if scope, err = NormalizeScope(scope); err != nil {
-		return nil, err
-	}
 	for after := ""; ; {
-		query := &wire.GrantListQuery{Scope: scope, Principal: grantee, After: after}
-		result, err := retryLaterPage(ctx, after, 0, func() (*wire.QueryResult, error) {
-			answer, err := s.read(ctx, scope, &wire.Query{Kind: &wire.Query_GrantList{GrantList: query}})
-			return answer.Result, err
+		page, err := retryLaterPage(ctx, after, 0, func() (GrantPage, error) {
+			return s.readGrantPage(ctx, scope, grantee, after)
 		})
 		if err != nil {
 			return nil, err
 		}
-		for _, entry := range result.ScopeGrants {
-			incomplete := slices.Concat(entry.IncompleteRecipients, entry.UnblockedRecipients)
-			for _, grant := range entry.Grants {
-				listed := ScopedGrant{Scope: entry.Scope, Grant: decodeGrant(grant)}
-				if len(incomplete) > 0 {
-					company, _ := s.client.trust.findPrincipalCompany(grant.Principal) // Execution validated it.
-					listed.IsIncomplete = slices.Contains(incomplete, company)
-				}
-				grants = append(grants, listed)
-			}
-		}
-		after = result.List.GetNextAfter()
-		if after == "" {
+		grants = append(grants, page.Grants...)
+		if after = page.NextAfter; after == "" {
 			return grants, nil
 		}
 	}
+}
+
+// GrantPage is part of a list of grants, as of one sequence number.
+type GrantPage struct {
+	Grants []ScopedGrant
+	// NextAfter is the last scope that the page covers, or empty on the last page.
+	NextAfter string
+	// LastChange is a block since which the scope of each of Grants has not changed.
+	LastChange uint64
+}
+
+// ListGrantPage returns one page of ListGrants for scope, with the grants on the scopes that follow after.
+func (s *Session) ListGrantPage(ctx context.Context, scope, after string) (GrantPage, error) {
+	return s.readGrantPage(ctx, scope, "", after)
+}
+
+func (s *Session) readGrantPage(ctx context.Context, scope, grantee, after string) (GrantPage, error) {
+	scope, err := NormalizeScope(scope)
+	if err != nil {
+		return GrantPage{}, err
+	}
+	query := &wire.GrantListQuery{Scope: scope, Principal: grantee, After: after}
+	answer, err := s.read(ctx, scope, &wire.Query{Kind: &wire.Query_GrantList{GrantList: query}})
+	if err != nil {
+		return GrantPage{}, err
+	}
+	page := GrantPage{NextAfter: answer.Result.List.GetNextAfter(), LastChange: answer.LastChange}
+	for _, entry := range answer.Result.ScopeGrants {
+		incomplete := slices.Concat(entry.IncompleteRecipients, entry.UnblockedRecipients)
+		for _, grant := range entry.Grants {
+			listed := ScopedGrant{Scope: entry.Scope, Grant: decodeGrant(grant)}
+			if len(incomplete) > 0 {
+				company, _ := s.client.trust.findPrincipalCompany(grant.Principal) // Execution validated it.
+				listed.IsIncomplete = slices.Contains(incomplete, company)
+			}
+			page.Grants = append(page.Grants, listed)
+		}
+	}
+	return page, nil
 }

@@ -87,9 +87,14 @@ func (s *Session) List(ctx context.Context, prefix string, options ListOptions) 
 // ListNamespaces iterates over the namespaces ("company/namespace") of a company that the session may use.
 func (s *Session) ListNamespaces(ctx context.Context, company string) iter.Seq2[string, error] {
 	return iteratePages("", func(after string) (Page, error) {
-		query := &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: &wire.NamespaceListQuery{Company: company, After: after}}}
-		return retryLaterPage(ctx, after, 0, func() (Page, error) { return s.readPage(ctx, company, query) })
+		return retryLaterPage(ctx, after, 0, func() (Page, error) { return s.ListNamespacePage(ctx, company, after) })
 	})
+}
+
+// ListNamespacePage returns one page of ListNamespaces. If two results are equal, the page has held between them.
+func (s *Session) ListNamespacePage(ctx context.Context, company, after string) (Page, error) {
+	query := &wire.NamespaceListQuery{Company: company, After: after}
+	return s.readPage(ctx, company, &wire.Query{Kind: &wire.Query_NamespaceList{NamespaceList: query}})
 }
 
 // retryLaterPage repeats a read that the request quota refuses, unless after is empty. The earlier pages may have

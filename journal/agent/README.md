@@ -63,3 +63,4 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [1833-event-backlog](1833-event-backlog.md) | One workload's event subscriptions exhausted the agent's memory |
 | [1811-a-list-missed-a-replaced-grant](1811-a-list-missed-a-replaced-grant.md) | A company's list omitted a namespace whose grant was replaced |
 | [1921-a-list-exhausted-the-request-quota](1921-a-list-exhausted-the-request-quota.md) | A company's list exhausted the request quota |
+| [2040-a-list-missed-a-grant-that-was-replaced-twice](2040-a-list-missed-a-grant-that-was-replaced-twice.md) | A company's list omitted the keys of a grant that was replaced twice |

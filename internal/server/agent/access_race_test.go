@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 func TestScanFollowsGrantThatIsNarrowedMeanwhile(t *testing.T) {
@@ -133,9 +132,7 @@ func TestListFollowsGrantThatIsReplacedTwice(t *testing.T) {
 		}
 		isReached = widening.isReached
 	}
-	knownbugtest.ExpectFailure(t, `Should be zero, but was 1 `, func(t require.TestingT) {
-		require.Zero(t, omissionCount, "responses without the namespace")
-	})
+	require.Zero(t, omissionCount, "responses without the namespace")
 }
 
 func replaceGrant(t *testing.T, operator *client.Session, grant client.Grant, oldScope, newScope string) {

@@ -1,10 +1,10 @@
 package agent
 
 import (
-	"cmp"
 	"errors"
 	"iter"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -91,21 +91,29 @@ func (c *call) buildNameList(names iter.Seq2[string, error], prefix string, limi
 }
 
 // iterateCompany yields the namespaces in which the session has access as prefixes, or the keys that it may read.
+// Unless it yields an error, it covers every key that is readable throughout, whatever happens to the grants.
 func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		targetsByNamespace, err := listTargets(c.ctx, c.session, c.mount.target)
-		if err != nil {
+		namespaces, list, err := c.listCompanyTargets()
+		switch {
+		case err != nil:
 			yield("", err)
-			return
+		case options.IsRecursive:
+			for namespace := range namespaces {
+				list.targets[namespace+"/"] = true
+			}
+			// The slash changes the order: "a" < "a-b", but "a-b/" < "a/".
+			c.iterateTargets(slices.Sorted(maps.Keys(list.targets)), options)(yield)
+		default:
+			c.iterateNamespaces(namespaces, list, options.After)(yield)
 		}
-		if !options.IsRecursive {
-			c.iterateNamespaces(targetsByNamespace, options.After)(yield)
-			return
-		}
-		// The slash changes the order: "a" < "a-b", but "a-b/" < "a/".
-		targets := slices.Concat(slices.Collect(maps.Values(targetsByNamespace))...)
-		slices.Sort(targets)
-		targets = slices.Compact(targets)
+	}
+}
+
+// iterateTargets yields the readable keys of targets, which are sorted.
+func (c *call) iterateTargets(targets []string, options client.ListOptions) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		denialCounts := map[string]int{}
 		for listedTarget := ""; len(targets) > 0; {
 			target := targets[0]
 			targets = targets[1:]
@@ -117,7 +125,8 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 			for name, err := range c.iterateTarget(target, options) {
 				if isFirst && errors.Is(err, client.ErrDenied) { // A grant inside it may still allow reads.
 					listedTarget = previousTarget
-					if targets, err = c.addInnerTargets(targets, target); err != nil {
+					denialCounts[target]++
+					if targets, err = c.replaceDeniedTarget(target, denialCounts[target], targets); err != nil {
 						yield("", err)
 						return
 					}
@@ -134,69 +143,45 @@ func (c *call) iterateCompany(options client.ListOptions) iter.Seq2[string, erro
 	}
 }
 
-// addInnerTargets adds to the sorted targets the scopes inside deniedTarget that the session may read now, because a
-// narrower grant may have replaced the one on deniedTarget. It returns ErrDenied if the certificate is refused.
-func (c *call) addInnerTargets(targets []string, deniedTarget string) ([]string, error) {
-	c.restartTimeout()
-	var grants []client.ScopedGrant
-	err := connpool.NewRetryGate().RunRequest(c.ctx, 0, client.ErrRateLimited, func() (err error) {
-		grants, err = c.session.ListGrants(c.ctx, client.GrantFilter{Scope: deniedTarget})
-		return err
-	})
-	for _, grant := range grants {
-		isInner := grant.Scope != deniedTarget && isCovered(grant.Scope, deniedTarget)
-		index, isPresent := slices.BinarySearch(targets, grant.Scope)
-		if isInner && !isPresent && grant.Permission&client.PermissionRead != 0 {
-			targets = slices.Insert(targets, index, grant.Scope)
-		}
+// replaceDeniedTarget replaces the elements of laterTargets inside deniedTarget with those that are readable now.
+func (c *call) replaceDeniedTarget(deniedTarget string, denialCount int, laterTargets []string) ([]string, error) {
+	if denialCount >= maxAccessCheckCount {
+		return nil, newAccessChangedError(deniedTarget)
 	}
-	return targets, err
+	readable, err := c.findReadableTargets(deniedTarget, targetList{}, math.MaxInt)
+	for len(laterTargets) > 0 && isCovered(laterTargets[0], deniedTarget) {
+		laterTargets = laterTargets[1:]
+	}
+	return slices.Insert(laterTargets, 0, readable...), err
 }
 
-// iterateNamespaces yields the prefixes of the usable namespaces that follow after.
-func (c *call) iterateNamespaces(targetsByNamespace map[string][]string, after string) iter.Seq2[string, error] {
+// iterateNamespaces yields the prefixes that follow after: those of namespaces, and of each namespace of list in which
+// the session may read.
+func (c *call) iterateNamespaces(namespaces map[string]bool, list targetList, after string) iter.Seq2[string, error] {
 	return func(yield func(string, error) bool) {
-		comparePrefixes := func(first, second string) int { return cmp.Compare(first+"/", second+"/") }
-		for _, namespace := range slices.SortedFunc(maps.Keys(targetsByNamespace), comparePrefixes) {
-			prefix := namespace + "/"
+		listsByPrefix := list.splitByNamespace()
+		for namespace := range namespaces {
+			listsByPrefix[namespace+"/"] = targetList{}
+		}
+		for _, prefix := range slices.Sorted(maps.Keys(listsByPrefix)) {
 			if prefix <= after {
 				continue
 			}
-			isUsable, err := c.isNamespaceUsable(prefix, targetsByNamespace[namespace])
-			if (isUsable || err != nil) && (!yield(prefix, err) || err != nil) {
+			if !namespaces[strings.TrimSuffix(prefix, "/")] {
+				readable, err := c.findReadableTargets(prefix, listsByPrefix[prefix], 1)
+				if err != nil {
+					yield("", err)
+					return
+				}
+				if len(readable) == 0 {
+					continue
+				}
+			}
+			if !yield(prefix, nil) {
 				return
 			}
 		}
 	}
-}
-
-// isNamespaceUsable reports whether targets has the namespace's prefix, or the session may read a scope inside it.
-// A list of grants costs 64 requests, so it lists them again only after all known targets were denied.
-func (c *call) isNamespaceUsable(prefix string, targets []string) (bool, error) {
-	if slices.Contains(targets, prefix) {
-		return true, nil
-	}
-	for isDenied := map[string]bool{}; len(targets) > 0; {
-		for _, target := range targets {
-			if isDenied[target] { // It has several grants.
-				continue
-			}
-			c.restartTimeout()
-			permissions, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.Permission, error) {
-				return c.session.GetPermissions(c.ctx, target)
-			})
-			if err != nil || permissions&client.PermissionRead != 0 {
-				return err == nil, err
-			}
-			isDenied[target] = true
-		}
-		current, err := c.addInnerTargets(nil, prefix)
-		if err != nil {
-			return false, err
-		}
-		targets = slices.DeleteFunc(current, func(target string) bool { return isDenied[target] })
-	}
-	return false, nil
 }
 
 // iterateTarget yields the keys of a prefix, or one key, that follow options.After.

@@ -1,0 +1,185 @@
+package agent
+
+import (
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+)
+
+// maxAccessCheckCount bounds how often one request checks a target whose access keeps changing.
+const maxAccessCheckCount = 8
+
+func newAccessChangedError(target string) error {
+	return newStatusError(http.StatusServiceUnavailable,
+		"the access to %s has changed during each of %d checks; repeat the request", target, maxAccessCheckCount)
+}
+
+// targetList is the result of listGrantedTargets.
+type targetList struct {
+	// targets maps a prefix or key to true if it contains the end of a page, and to false if it only has a listed grant.
+	targets map[string]bool
+	// lastChange is a block since which no listed grant has changed.
+	lastChange uint64
+}
+
+// splitByNamespace returns the parts of l by the prefixes of their namespaces.
+func (l targetList) splitByNamespace() map[string]targetList {
+	lists := map[string]targetList{}
+	for target, containsPageEnd := range l.targets {
+		segments := strings.SplitN(target, "/", 3)
+		prefix := segments[0] + "/" + segments[1] + "/"
+		if lists[prefix].targets == nil {
+			lists[prefix] = targetList{targets: map[string]bool{}, lastChange: l.lastChange}
+		}
+		lists[prefix].targets[target] = containsPageEnd
+	}
+	return lists
+}
+
+// listCompanyTargets returns the namespaces in which the session has access, and the targets of the company's grants.
+func (c *call) listCompanyTargets() (namespaces map[string]bool, list targetList, err error) {
+	pages, err := c.listNamespacePages()
+	if err != nil {
+		return nil, list, err
+	}
+	if list, err = c.listGrantedTargets(c.mount.target + "/"); err != nil {
+		return nil, list, err
+	}
+	namespaces = map[string]bool{}
+	for _, page := range pages {
+		for _, namespace := range page.Names {
+			namespaces[namespace] = true
+		}
+	}
+	// A grant on another namespace is new, blocked or another identity's. One list can rule out the first for all.
+	isOtherNamespace := func(target string, _ bool) bool {
+		namespace, isPrefix := strings.CutSuffix(target, "/")
+		return isPrefix && strings.Count(namespace, "/") == 1 && !namespaces[namespace]
+	}
+	remaining := maps.Clone(list.targets)
+	if maps.DeleteFunc(remaining, isOtherNamespace); len(remaining) < len(list.targets) {
+		laterPages, err := c.listNamespacePages()
+		if err != nil {
+			return nil, list, err
+		}
+		if reflect.DeepEqual(laterPages, pages) {
+			list.targets = remaining
+		}
+	}
+	return namespaces, list, nil
+}
+
+func (c *call) listNamespacePages() (pages []client.Page, _ error) {
+	for after := ""; ; {
+		c.restartTimeout()
+		page, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.Page, error) {
+			return c.session.ListNamespacePage(c.ctx, c.mount.target, after)
+		})
+		if pages, after = append(pages, page), page.NextAfter; err != nil || after == "" {
+			return pages, err
+		}
+	}
+}
+
+// listGrantedTargets returns the prefixes and keys inside outer that the session may be able to read. A key's grant can
+// move to an earlier page meanwhile, but only to a scope that contains the end of a page, so it includes those.
+func (c *call) listGrantedTargets(outer string) (targetList, error) {
+	list := targetList{targets: map[string]bool{}}
+	addScope := func(scope string, containsPageEnd bool) {
+		target := operation.ConvertToKeyOrPrefix(scope)
+		if target != outer && isCovered(target, outer) {
+			list.targets[target] = list.targets[target] || containsPageEnd
+		}
+	}
+	for after := ""; ; {
+		c.restartTimeout()
+		page, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.GrantPage, error) {
+			return c.session.ListGrantPage(c.ctx, outer, after)
+		})
+		if err != nil {
+			return targetList{}, err
+		}
+		for _, grant := range page.Grants {
+			if grant.Permission&client.PermissionRead != 0 {
+				addScope(grant.Scope, false)
+			}
+		}
+		list.lastChange = max(list.lastChange, page.LastChange)
+		if after = page.NextAfter; after == "" {
+			return list, nil
+		}
+		for _, scope := range listScopesAround(after) {
+			addScope(scope, true)
+		}
+	}
+}
+
+// listScopesAround returns each possible scope that sorts at or before pageEnd, and has keys that sort after it.
+func listScopesAround(pageEnd string) (scopes []string) {
+	company, path, _ := strings.Cut(pageEnd, "/")
+	namespace, _, _ := strings.Cut(path, "/")
+	for length := 1; length <= len(namespace); length++ { // "org1/a" < "org1/a-b" < "org1/a/key".
+		scope := company + "/" + namespace[:length]
+		if _, err := operation.ParseNamespace(scope); err == nil && (length == len(namespace) || namespace[length] < '/') {
+			scopes = append(scopes, scope)
+		}
+	}
+	for target := range iterateCoveringTargets(pageEnd) {
+		if strings.HasSuffix(target, "/") {
+			scopes = append(scopes, target)
+		}
+	}
+	return scopes
+}
+
+// findReadableTargets returns up to maxCount sorted prefixes and keys that the session may read, which are outer or
+// inside it. If there are fewer, they contain every key of outer that is readable throughout the call. list is empty,
+// or an earlier result of listGrantedTargets.
+//
+// A denial alone proves nothing, because a grant can be replaced and restored. So it lists the grants again until each
+// denial is known to have held during the last list. It returns ErrDenied if the certificate is refused.
+func (c *call) findReadableTargets(outer string, list targetList, maxCount int) ([]string, error) {
+	var earlierDenials map[string]client.PermissionState
+	for checkCount, isListUnchanged := 0, false; checkCount < maxAccessCheckCount; checkCount++ {
+		var readable []string
+		denials, isStable := map[string]client.PermissionState{}, true
+		for _, target := range slices.Compact(append([]string{outer}, slices.Sorted(maps.Keys(list.targets))...)) {
+			if len(readable) > 0 && isCovered(target, readable[len(readable)-1]) {
+				continue
+			}
+			earlier, wasDenied := earlierDenials[target]
+			// Its grants were in effect at the denial, so they are blocked or name other identities.
+			if wasDenied && isListUnchanged && target != outer && !list.targets[target] {
+				denials[target] = earlier
+				continue
+			}
+			c.restartTimeout()
+			state, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.PermissionState, error) {
+				return c.session.GetPermissionState(c.ctx, target)
+			})
+			if err != nil {
+				return nil, err
+			}
+			if state.Permissions&client.PermissionRead == 0 {
+				denials[target], isStable = state, isStable && wasDenied && state == earlier
+			} else if readable = append(readable, target); len(readable) == maxCount {
+				return readable, nil
+			}
+		}
+		if isStable {
+			return readable, nil
+		}
+		next, err := c.listGrantedTargets(outer)
+		if err != nil {
+			return nil, err
+		}
+		list, earlierDenials, isListUnchanged = next, denials, next.lastChange <= list.lastChange
+	}
+	return nil, newAccessChangedError(outer)
+}
