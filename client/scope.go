@@ -161,7 +161,7 @@ type reencryption struct {
 	followsUndelete bool
 	// maxBatchSize is 0 until the quota is read.
 	maxBatchSize int
-	// scopes is nil until listScopes has run. grantedScopes caches the results of hasHadGrant.
+	// scopes is nil until listScopes has run. grantedScopes caches the results of mayHaveUnrecordedUndelete.
 	scopes, grantedScopes map[string]bool
 }
 

@@ -57,8 +57,8 @@ func (r *reencryption) isWithheld(ctx context.Context, result *encryptedResult) 
 			continue
 		}
 		if len(scope) > int(version.GetScopeLength()) {
-			if hasHadGrant, err := r.hasHadGrant(ctx, scope, outer); hasHadGrant || err != nil {
-				return hasHadGrant, err
+			if isPossible, err := r.mayHaveUnrecordedUndelete(ctx, scope, outer); isPossible || err != nil {
+				return isPossible, err
 			}
 		}
 		outer = scope
@@ -96,9 +96,10 @@ func (r *reencryption) listScopes(ctx context.Context) error {
 	return nil
 }
 
-// hasHadGrant reports whether the access to scope has changed since its creation, so it also counts an expired or
-// removed grant. A scope's AccessVersion is that of outer, the next scope around it, plus its own, which starts at 1.
-func (r *reencryption) hasHadGrant(ctx context.Context, scope, outer string) (bool, error) {
+// mayHaveUnrecordedUndelete reports whether scope predates protocol version 2, and its access has changed since its
+// creation, so it also counts an expired or removed grant, and an invalidation. A scope's AccessVersion is that of
+// outer, the next scope around it, plus its own, which starts at 1.
+func (r *reencryption) mayHaveUnrecordedUndelete(ctx context.Context, scope, outer string) (bool, error) {
 	if isGranted, isCached := r.grantedScopes[scope]; isCached {
 		return isGranted, nil
 	}
@@ -109,7 +110,7 @@ func (r *reencryption) hasHadGrant(ctx context.Context, scope, outer string) (bo
 			return false, err
 		}
 		if record != nil && outerRecord.AccessVersion == previousOuterVersion { // outer did not change during that read.
-			r.grantedScopes[scope] = record.AccessVersion > previousOuterVersion+1
+			r.grantedScopes[scope] = !record.RecordsUndeletes && record.AccessVersion > previousOuterVersion+1
 			return r.grantedScopes[scope], nil
 		}
 		previousOuterVersion = outerRecord.AccessVersion

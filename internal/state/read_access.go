@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -36,11 +37,19 @@ func (q *queryEvaluator) readNamespace(query *wire.NamespaceQuery) *wire.QueryRe
 	namespace.Grants = listUnheldGrants(chain.getInnermost().record)
 	namespace.BlockedPrincipals = listDeniedPrincipals(chain.scopes[0].record)
 	namespace.UnblockedCompanies = chain.scopes[0].record.UnblockedCompanies
+	namespace.RecordsUndeletes = chain.length > 1 && q.hasRecordedUndeletes(chain.getInnermost().record)
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Namespace: namespace}
 	if result.SizeVT() > wire.MaxQueryResultBytes {
 		return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 	}
 	return result
+}
+
+// hasRecordedUndeletes reports whether scope was created under rules.UndeleteAccess, whose revision also builds the
+// grantee index. The result never changes for one scope.
+func (q *queryEvaluator) hasRecordedUndeletes(scope *wire.NamespaceRecord) bool {
+	indexSequence := q.getHeadRecord().GranteeIndexSequence
+	return q.rules.Has(rules.UndeleteAccess) && indexSequence != 0 && scope.CreatedSequence >= indexSequence
 }
 
 // buildKeyRecord returns what a writer needs to verify the current data key, or to install the next one.

@@ -2763,8 +2763,10 @@ type Namespace struct {
 	OriginClusterId    []byte       `protobuf:"bytes,6,opt,name=origin_cluster_id,json=originClusterId,proto3" json:"origin_cluster_id,omitempty"`         // The cluster ID before any restore, to which data keys are bound.
 	DataKeyAuthor      string       `protobuf:"bytes,7,opt,name=data_key_author,json=dataKeyAuthor,proto3" json:"data_key_author,omitempty"`               // The SPIFFE ID that installed the current data key.
 	UnblockedCompanies []string     `protobuf:"bytes,10,rep,name=unblocked_companies,json=unblockedCompanies,proto3" json:"unblocked_companies,omitempty"` // As in NamespaceRecord.
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only for a prefix or key: each undelete in it of a version from before its creation has set undelete_access.
+	RecordsUndeletes bool `protobuf:"varint,11,opt,name=records_undeletes,json=recordsUndeletes,proto3" json:"records_undeletes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Namespace) Reset() {
@@ -2851,6 +2853,13 @@ func (x *Namespace) GetUnblockedCompanies() []string {
 		return x.UnblockedCompanies
 	}
 	return nil
+}
+
+func (x *Namespace) GetRecordsUndeletes() bool {
+	if x != nil {
+		return x.RecordsUndeletes
+	}
+	return false
 }
 
 // Subject is an identity whose certificate chain the reader has verified.
@@ -3963,7 +3972,7 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x02 \x01(\fR\n" +
 	"commitment\x12\x16\n" +
-	"\x06author\x18\x03 \x01(\tR\x06author\"\x88\x03\n" +
+	"\x06author\x18\x03 \x01(\tR\x06author\"\xb5\x03\n" +
 	"\tNamespace\x12%\n" +
 	"\x0eaccess_version\x18\x01 \x01(\x04R\raccessVersion\x12@\n" +
 	"\x0fdata_key_status\x18\x02 \x01(\v2\x18.heptad.v1.DataKeyStatusR\rdataKeyStatus\x12(\n" +
@@ -3975,7 +3984,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x11origin_cluster_id\x18\x06 \x01(\fR\x0foriginClusterId\x12&\n" +
 	"\x0fdata_key_author\x18\a \x01(\tR\rdataKeyAuthor\x12/\n" +
 	"\x13unblocked_companies\x18\n" +
-	" \x03(\tR\x12unblockedCompanies\"\xda\x01\n" +
+	" \x03(\tR\x12unblockedCompanies\x12+\n" +
+	"\x11records_undeletes\x18\v \x01(\bR\x10recordsUndeletes\"\xda\x01\n" +
 	"\aSubject\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\ffingerprints\x18\x02 \x03(\fR\ffingerprints\x12$\n" +

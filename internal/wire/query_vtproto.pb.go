@@ -1015,6 +1015,7 @@ func (m *Namespace) CloneVT() *Namespace {
 	r.AccessVersion = m.AccessVersion
 	r.DataKeyStatus = m.DataKeyStatus.CloneVT()
 	r.DataKeyAuthor = m.DataKeyAuthor
+	r.RecordsUndeletes = m.RecordsUndeletes
 	if rhs := m.Grants; rhs != nil {
 		tmpContainer := make([]*Grant, len(rhs))
 		for k, v := range rhs {
@@ -3150,6 +3151,9 @@ func (this *Namespace) EqualVT(that *Namespace) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RecordsUndeletes != that.RecordsUndeletes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6217,6 +6221,16 @@ func (m *Namespace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecordsUndeletes {
+		i--
+		if m.RecordsUndeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if len(m.UnblockedCompanies) > 0 {
 		for iNdEx := len(m.UnblockedCompanies) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnblockedCompanies[iNdEx])
@@ -8272,6 +8286,9 @@ func (m *Namespace) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecordsUndeletes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15340,6 +15357,26 @@ func (m *Namespace) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnblockedCompanies = append(m.UnblockedCompanies, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsUndeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsUndeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24026,6 +24063,26 @@ func (m *Namespace) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnblockedCompanies = append(m.UnblockedCompanies, stringValue)
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordsUndeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecordsUndeletes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,3 +61,4 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1920-a-renewed-grant-shared-an-undeleted-value](1920-a-renewed-grant-shared-an-undeleted-value.md) | A renewed grant shared a value that its grantee had undeleted |
 | [1922-the-flag-of-an-unblock-outlasted-its-wraps](1922-the-flag-of-an-unblock-outlasted-its-wraps.md) | The flag of an unblock outlasted its wraps |
 | [1923-a-gap-in-a-scope-that-was-created-again](1923-a-gap-in-a-scope-that-was-created-again.md) | `access diff` reported a gap in a scope that was created again |
+| [2042-a-repeated-first-grant-withheld-changed-keys](2042-a-repeated-first-grant-withheld-changed-keys.md) | A repeated first grant withheld changed keys after an invalidation |
