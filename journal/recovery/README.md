@@ -40,3 +40,4 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [1875-installation-before-the-digest-is-synced](1875-installation-before-the-digest-is-synced.md) | A snapshot overwrote a checkpoint whose digest was not synced |
 | [1741-pacer-measures-its-own-pauses](1741-pacer-measures-its-own-pauses.md) | A catch-up fetched one large block per second (seed 5000744) |
 | [2000-pinned-checkpoints-outlast-a-restart](2000-pinned-checkpoints-outlast-a-restart.md) | Pinned checkpoints outlast a restart |
+| [2003-replayed-checkpoint-was-not-remembered](2003-replayed-checkpoint-was-not-remembered.md) | A replayed checkpoint was stated without a durable digest (seed 3000000651) |

@@ -75,16 +75,18 @@ func (c *checkpointState) addSnapshot(snapshot *mvcc.Snapshot) {
 	digest := &wire.Checkpoint{
 		Sequence: snapshot.Sequence, StateDigest: snapshot.Digest[:], StoreVersion: snapshot.GetVersionNumber(),
 	}
-	isSame := func(entry *wire.Checkpoint) bool {
-		return entry.Sequence == digest.Sequence && bytes.Equal(entry.StateDigest, digest.StateDigest)
-	}
-	if index := slices.IndexFunc(c.digests, isSame); index >= 0 {
-		c.digests = slices.Clone(c.digests) // A record that is not written yet may refer to the slice.
+	// After the loss of the store's newest files, the replay saves checkpoints that precede the remembered ones.
+	index, isKnown := slices.BinarySearchFunc(c.digests, digest, func(first, second *wire.Checkpoint) int {
+		return cmp.Compare(first.Sequence, second.Sequence)
+	})
+	c.digests = slices.Clone(c.digests) // A record that is not written yet may refer to the slice.
+	if !isKnown {
+		c.digests = slices.Insert(c.digests, index, digest)
+	} else if bytes.Equal(c.digests[index].StateDigest, digest.StateDigest) {
 		c.digests[index] = digest
-	} else if len(c.digests) == 0 || c.digests[len(c.digests)-1].Sequence < snapshot.Sequence {
-		if c.digests = append(slices.Clip(c.digests), digest); len(c.digests) > maxStatedDigestCount {
-			c.digests = slices.Delete(c.digests, 1, 2) // The first is the last that q members have stated.
-		}
+	}
+	if len(c.digests) > maxStatedDigestCount {
+		c.digests = slices.Delete(c.digests, 1, 2) // The first is the last that q members have stated.
 	}
 }
 

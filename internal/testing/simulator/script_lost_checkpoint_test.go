@@ -41,3 +41,22 @@ func TestReplacementReleasesDamagedCheckpointWithSameSequence(t *testing.T) {
 	require.Len(t, stated, 1)
 	requireRepairWithoutRecovery(t, s)
 }
+
+// The WAL remembers only the last checkpoints, but has every block. The statement checker fails this test.
+func TestC2ReplayedCheckpointIsStatedDurably(t *testing.T) {
+	options := DefaultOptions(4)
+	options.CheckpointIntervalBlocks, options.Limits.SegmentBytes = 1, 1<<20
+	s := startClusterWithOptions(t, options)
+	for range 4 {
+		requireSavedPut(t, s, 0)
+	}
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	s.Kill(1)
+	s.machines[1].disk.store = mvcc.NewMemoryStore()
+	s.Start(1)
+	require.False(t, s.GetStatus(1).Damage.IsRebuilding)
+	require.NoError(t, s.RunFor(time.Second))
+	requireSavedPut(t, s, 0)
+}
