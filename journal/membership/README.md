@@ -37,3 +37,4 @@ Epochs, key rotation, suspension and changes of the member list. [The main index
 | [1786-pending-candidate-escaped-the-list-check](1786-pending-candidate-escaped-the-list-check.md) | A pending candidate escaped the check of earlier lists |
 | [1706-returning-candidate-hid-a-removed-voter](1706-returning-candidate-hid-a-removed-voter.md) | A returning candidate hid a removed voter from the check of earlier lists (`fix4-21`) |
 | [2001-candidates-that-overlap](2001-candidates-that-overlap.md) | A second candidate ended the wait of a replacement (`core4-1`) |
+| [2060-two-lagging-voters-of-six](2060-two-lagging-voters-of-six.md) | Open: four running voters of six halt if two of them lag |

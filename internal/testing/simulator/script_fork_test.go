@@ -186,3 +186,24 @@ func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
 		require.True(t, write.IsDone, "three of four voters saved no put")
 	})
 }
+
+// Two members are ahead, which keeps the lagging ones from voting (C4), but a fetched block needs three (C1).
+func TestTwoLaggingReplicasOfSixCatchUpBesideTwoStoppedVoters(t *testing.T) {
+	s := startCluster(t, 6)
+	s.Kill(2)
+	s.Kill(3)
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(2*time.Second))
+	s.Kill(4)
+	s.Kill(5)
+	s.Start(2)
+	s.Start(3)
+	write := s.PutFromIdleClient(1)
+	s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
+	require.NoError(t, s.GetError())
+	knownbugtest.ExpectFailure(t, `four of six voters saved no put`, func(t require.TestingT) {
+		require.True(t, write.IsDone, "four of six voters saved no put")
+	})
+	s.Start(4)
+	requireSavedPut(t, s, 0)
+}
