@@ -42,6 +42,14 @@ func IsUnconfirmed(source mvcc.Reader, company string) (bool, error) {
 	return isUnconfirmed(trust), records.err
 }
 
+// ReadTrustSequence returns the sequence number of the last restore or confirmation that has changed the trust in
+// company, or 0 if there is none.
+func ReadTrustSequence(source mvcc.Reader, company string) (uint64, error) {
+	records := openRecords(source)
+	sequence := records.loadCompany(company).GetRestoredTrust().GetChangeSequence()
+	return sequence, records.err
+}
+
 // ListWithdrawals returns, without a basis, the changes of trust that known holds and source lacks. known may be the
 // earlier state. members includes the member lists of both.
 func ListWithdrawals(source, known mvcc.Reader, members *membership.MemberList) ([]*wire.TrustChange, error) {

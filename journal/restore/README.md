@@ -82,3 +82,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1930-candidate-at-a-restore-had-its-revoked-ca](1930-candidate-at-a-restore-had-its-revoked-ca.md) | A candidate at a restore was admitted under its revoked CA |
 | [1931-another-companys-hold-hid-a-withdrawal](1931-another-companys-hold-hid-a-withdrawal.md) | Another company's hold hid the owner's withdrawal |
 | [1932-stale-disk-grants](1932-stale-disk-grants.md) | A stale `disk-grants.bin` held later grants |
+| [2080-stale-pending-withdrawals](2080-stale-pending-withdrawals.md) | A stale `pending-withdrawals.bin` repeated lifted blocks |

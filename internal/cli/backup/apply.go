@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -208,7 +209,8 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 		if err := c.useStore(stagingPath, genesis, buildData); err != nil || options.IsDryRun {
 			return err
 		}
-		if err := c.savePendingWithdrawals(genesis.Restore, source, pending); err != nil {
+		isConfirmed := diskGrants.isObsolete && (source != nil || c.isInEverySource(plan, diskGrants.trustSequence))
+		if err := c.savePendingWithdrawals(genesis.Restore, source, isConfirmed, pending); err != nil {
 			return err
 		}
 		if err := c.updateDiskGrants(diskGrants); err != nil {
@@ -253,6 +255,25 @@ func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issu
 		return err
 	}
 	return config.WriteFile(c.replica.GenesisFile, genesis.Encoded, config.PublicFileMode)
+}
+
+// hasStartedSwitch reports whether switchCluster has started to archive the company's present cluster. It copies the
+// genesis file before it moves any data.
+func (c *Company) hasStartedSwitch() (bool, error) {
+	directory := filepath.Dir(c.replica.GenesisFile)
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return false, err
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), filepath.Base(c.replica.GenesisFile)+"."+archivePrefix) {
+			encoded, err := config.ReadBoundedFile(filepath.Join(directory, entry.Name()), membership.MaxGenesisBytes)
+			if err != nil || bytes.Equal(encoded, c.genesis.Encoded) {
+				return err == nil, err
+			}
+		}
+	}
+	return false, nil
 }
 
 // archiveEntries moves the selected entries of a directory into its subdirectory archiveName. The

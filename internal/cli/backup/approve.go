@@ -145,13 +145,14 @@ func (c *Company) buildStatement(
 	plan *membership.RestorePlan, source *File, changes []*wire.TrustChange, options ApprovalOptions, now time.Time,
 ) (*wire.TrustStatement, error) {
 	authorities, authorityErr := c.listAuthorities(options.AuthorityPaths)
-	pending, pendingErr := c.loadPendingWithdrawals() // Of an earlier restore that the company has not confirmed.
+	isUnconfirmed, trustErr := state.IsUnconfirmed(source.GetReader(), c.replica.Company)
+	pending, pendingErr := c.loadEarlierWithdrawals(!isUnconfirmed)
 	journaled, isComplete, journalErr := c.readJournals(plan, source, options.JournalDirectories)
 	setBasis(pending, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)
 	changes = restore.CompactChanges(slices.Concat(options.Changes, changes, journaled, pending, authorities))
 	return &wire.TrustStatement{
 		Changes: changes, IsConfirmation: isComplete || options.ConfirmsWithoutJournal, TimeS: now.Unix(),
-	}, errors.Join(authorityErr, pendingErr, journalErr, c.attestReplacedAuthorities(changes))
+	}, errors.Join(authorityErr, trustErr, pendingErr, journalErr, c.attestReplacedAuthorities(changes))
 }
 
 func (c *Company) isOwnApproval(content []byte) bool {

@@ -108,7 +108,16 @@ func ListHolds(ctx context.Context, cluster Cluster) (*wire.HoldList, error) {
 // ConfirmTrust sends the company's CAs, withdrawals and cleared holds, and then its confirmation. It returns those
 // changes, after it has revoked the signing keys that they exclude. An interrupted call can be repeated.
 func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options ConfirmOptions) ([]*wire.TrustChange, error) {
-	changes, err := c.collectChanges(ctx, cluster, options)
+	list, err := ListHolds(ctx, cluster)
+	if err != nil {
+		return nil, err
+	}
+	// A company that has stayed removed since the source is confirmed without its pending withdrawals, which that source
+	// holds or has undone. The file stays, because an interrupted confirmation gives the same answer.
+	members := c.genesis.Restore.Plan.Members
+	member := members.FindMember(c.replica.Company)
+	skipsPending := list.IsConfirmed && member >= 0 && members.IsRemoved(member)
+	changes, err := c.collectChanges(ctx, cluster, list, skipsPending, options)
 	if err != nil || options.IsDryRun {
 		return changes, err
 	}
@@ -131,19 +140,20 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 		return nil, fmt.Errorf("the confirmation is saved, but signing keys under a CA that it does not name may still "+
 			"vote; repeat it: %w", err)
 	}
+	if skipsPending {
+		return changes, os.RemoveAll(c.getDiskGrantsPath())
+	}
 	return changes, errors.Join(os.RemoveAll(c.getPendingPath()), os.RemoveAll(c.getDiskGrantsPath()))
 }
 
-func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options ConfirmOptions) ([]*wire.TrustChange, error) {
+func (c *Confirmer) collectChanges(
+	ctx context.Context, cluster Cluster, list *wire.HoldList, skipsPending bool, options ConfirmOptions,
+) ([]*wire.TrustChange, error) {
 	authorities, authorityErr := c.listAuthorities(options.AuthorityPaths)
 	pending, pendingErr := c.loadPendingWithdrawals()
 	journaled, _, journalErr := c.readJournals(c.genesis.Restore.Plan, nil, options.JournalDirectories)
 	isStated, statedErr := c.loadStatedIDs()
 	if err := errors.Join(authorityErr, pendingErr, journalErr, statedErr); err != nil {
-		return nil, err
-	}
-	list, err := ListHolds(ctx, cluster)
-	if err != nil {
 		return nil, err
 	}
 	if !list.IsConfirmed { // Afterward, the cluster may have later grants than the disk.
@@ -157,6 +167,9 @@ func (c *Confirmer) collectChanges(ctx context.Context, cluster Cluster, options
 	isCleared := func(change *wire.TrustChange) bool {
 		isKnownID[restore.ComputeHoldID(change)] = true
 		return slices.Contains(options.ClearedIDs, restore.ComputeHoldID(change))
+	}
+	if skipsPending {
+		pending = slices.DeleteFunc(pending, func(change *wire.TrustChange) bool { return !isCleared(change) })
 	}
 	// A second statement of a withdrawal would undo the grants, unblocks and cleared holds since the first.
 	var unstated []*wire.TrustChange
@@ -219,10 +232,26 @@ func (c *Company) loadPendingWithdrawals() ([]*wire.TrustChange, error) {
 	return statement.Changes, nil
 }
 
+// loadEarlierWithdrawals returns the pending withdrawals that a further restore must keep. If its source has the
+// company as confirmed, that source already holds each one that is still in force. But an interrupted switch has
+// rewritten the file for this further restore, and may have archived the data that it came from.
+func (c *Company) loadEarlierWithdrawals(isConfirmedInSource bool) ([]*wire.TrustChange, error) {
+	pending, err := c.loadPendingWithdrawals()
+	if len(pending) == 0 || !isConfirmedInSource {
+		return pending, err
+	}
+	if hasStarted, err := c.hasStartedSwitch(); !hasStarted {
+		return nil, err
+	}
+	return pending, nil
+}
+
 // savePendingWithdrawals keeps, for the company's confirmation, diskChanges and those in its issuer's journal, before
 // the restore archives both.
-func (c *Company) savePendingWithdrawals(approved *membership.Restore, source *File, diskChanges []*wire.TrustChange) error {
-	earlier, earlierErr := c.loadPendingWithdrawals()
+func (c *Company) savePendingWithdrawals(
+	approved *membership.Restore, source *File, isConfirmedInSource bool, diskChanges []*wire.TrustChange,
+) error {
+	earlier, earlierErr := c.loadEarlierWithdrawals(isConfirmedInSource)
 	journaled, _, err := c.readJournals(approved.Plan, source, nil)
 	if err := errors.Join(earlierErr, err); err != nil {
 		return err

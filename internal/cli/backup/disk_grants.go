@@ -32,6 +32,8 @@ func (c *Company) getDiskGrantsPath() string {
 type diskGrantsUpdate struct {
 	content    *wire.QueryResult
 	isObsolete bool
+	// trustSequence is the result of state.ReadTrustSequence for the state that has determined isObsolete.
+	trustSequence uint64
 }
 
 // checkDiskGrants marks DiskGrantsFile as obsolete unless the company is unconfirmed in known, which is a state of the
@@ -39,7 +41,9 @@ type diskGrantsUpdate struct {
 func (c *Company) checkDiskGrants(known mvcc.Reader) (diskGrantsUpdate, error) {
 	isUnconfirmed, err := state.IsUnconfirmed(known, c.replica.Company)
 	summary, summaryErr := state.ReadSummary(known) // A replica that has no state yet shows no confirmation.
-	return diskGrantsUpdate{isObsolete: !isUnconfirmed && summary.Sequence > 0}, errors.Join(err, summaryErr)
+	trustSequence, trustErr := state.ReadTrustSequence(known, c.replica.Company)
+	update := diskGrantsUpdate{isObsolete: !isUnconfirmed && summary.Sequence > 0, trustSequence: trustSequence}
+	return update, errors.Join(err, summaryErr, trustErr)
 }
 
 // readDiskGrants adds the grants of known to the result of checkDiskGrants, unless known is no later than the source

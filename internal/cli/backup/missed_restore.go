@@ -17,6 +17,15 @@ func (c *Company) hasMissedRestore(plan *membership.RestorePlan) bool {
 	return c.genesis.ClusterID != plan.PreviousID && slices.Contains(plan.ListEarlierClusterIDs(), c.genesis.ClusterID)
 }
 
+// isInEverySource reports whether the state of the company's cluster at sequence is certain to have survived the
+// restores up to the one of plan. The source of a missed restore is unknown, but not earlier than the genesis.
+func (c *Company) isInEverySource(plan *membership.RestorePlan, sequence uint64) bool {
+	if c.genesis.ClusterID == plan.PreviousID {
+		return sequence <= plan.Sequence
+	}
+	return sequence <= c.genesis.Restore.GetNumberFloor()
+}
+
 // checkMissedRestore replaces checkPlan if hasMissedRestore holds. Versions of the member list start again at each
 // restore, so the approvers must be the members that the company knows, unless it already trusts the new cluster ID.
 func (c *Company) checkMissedRestore(genesis *membership.Genesis) error {
