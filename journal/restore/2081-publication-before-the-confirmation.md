@@ -5,7 +5,7 @@
 **Cause.** A publication includes the recovery key, whose certificate precedes the restore and is not admitted until the confirmation. The runbook's order ignored that.
 
 **Fix.** The runbooks confirm between the restart and `publish-keys`, and `restore.md` covers a candidate. The refusal names `restore confirm`.
-The replaced CA is not admitted in between, because the confirmation does not name it.
+The replaced CA is not admitted in between, unless the root names it.
 
 **Not changed.** The cluster still refuses the publication, so the tester's script, which follows the earlier order, still reports it. Its control follows the new order.
 

@@ -84,3 +84,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [1932-stale-disk-grants](1932-stale-disk-grants.md) | A stale `disk-grants.bin` held later grants |
 | [2080-stale-pending-withdrawals](2080-stale-pending-withdrawals.md) | A stale `pending-withdrawals.bin` repeated lifted blocks |
 | [2081-publication-before-the-confirmation](2081-publication-before-the-confirmation.md) | The return's runbook published keys before the confirmation |
+| [2082-enter-beside-a-received-genesis-file](2082-enter-beside-a-received-genesis-file.md) | `company enter` skipped the disk beside a received genesis file |

@@ -95,7 +95,12 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 			if err != nil {
 				return err
 			}
-			changes = append(changes, endedGrants...)
+			isUnconfirmed, trustErr := state.IsUnconfirmed(reader, c.replica.Company)
+			pending, err := c.loadEarlierWithdrawals(!isUnconfirmed)
+			if err := errors.Join(trustErr, err); err != nil {
+				return err
+			}
+			changes = slices.Concat(changes, endedGrants, setBasis(pending, wire.TrustBasis_TRUST_BASIS_UNVERIFIED))
 			if approval.Suspensions, err = state.ListSuspensions(reader); err != nil {
 				return err
 			}
@@ -103,9 +108,7 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 				return err
 			}
 			// The journal of this cluster does not cover the history that an earlier restore has lost.
-			if isUnconfirmed, err := state.IsUnconfirmed(reader, c.replica.Company); err != nil {
-				return err
-			} else if isUnconfirmed {
+			if isUnconfirmed {
 				removals, err := c.listGrantsRemovedFromSource(reader)
 				if err != nil {
 					return err
@@ -145,14 +148,11 @@ func (c *Company) buildStatement(
 	plan *membership.RestorePlan, source *File, changes []*wire.TrustChange, options ApprovalOptions, now time.Time,
 ) (*wire.TrustStatement, error) {
 	authorities, authorityErr := c.listAuthorities(options.AuthorityPaths)
-	isUnconfirmed, trustErr := state.IsUnconfirmed(source.GetReader(), c.replica.Company)
-	pending, pendingErr := c.loadEarlierWithdrawals(!isUnconfirmed)
 	journaled, isComplete, journalErr := c.readJournals(plan, source, options.JournalDirectories)
-	setBasis(pending, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)
-	changes = restore.CompactChanges(slices.Concat(options.Changes, changes, journaled, pending, authorities))
+	changes = restore.CompactChanges(slices.Concat(options.Changes, changes, journaled, authorities))
 	return &wire.TrustStatement{
 		Changes: changes, IsConfirmation: isComplete || options.ConfirmsWithoutJournal, TimeS: now.Unix(),
-	}, errors.Join(authorityErr, trustErr, pendingErr, journalErr, c.attestReplacedAuthorities(changes))
+	}, errors.Join(authorityErr, journalErr, c.attestReplacedAuthorities(changes))
 }
 
 func (c *Company) isOwnApproval(content []byte) bool {

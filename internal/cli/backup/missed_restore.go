@@ -65,8 +65,10 @@ func (c *Company) listMissedWithdrawals(
 		})
 		return err
 	})
-	// An interrupted call leaves the new cluster's directory, and has saved the changes before.
-	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) && !errors.Is(err, datadir.ErrWrongOwner) {
+	if errors.Is(err, datadir.ErrWrongOwner) {
+		err = c.checkNoEarlierHistory(plan)
+	}
+	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) {
 		return nil, grants, fmt.Errorf(
 			"read the withdrawals of trust in %s (to continue without them, move it elsewhere): %w",
 			c.replica.DataDirectory, err)
