@@ -30,8 +30,8 @@ func (c *Company) hasEarlierData(genesis *membership.Genesis) bool {
 }
 
 // checkNoEarlierHistory fails if the replica's data, which is not of the company's genesis file, has WAL records of a
-// cluster that precedes plan. Only that cluster's genesis can replay them. It accepts the new cluster's directory, which
-// an interrupted switch leaves after it has saved the withdrawals.
+// cluster that precedes plan. Only that cluster's genesis can replay them. It accepts the new cluster's directory,
+// which an interrupted switch leaves after it has saved the withdrawals.
 func (c *Company) checkNoEarlierHistory(plan *membership.RestorePlan) error {
 	path := c.replica.DataDirectory
 	clusterID, err := datadir.ReadClusterID(vfs.Default, path)
