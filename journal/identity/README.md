@@ -84,3 +84,5 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [1792-renewed-operator-needed-revocation-quota](1792-renewed-operator-needed-revocation-quota.md) | A reissue could not revoke a renewed operator beyond the quota |
 | [1707-cutoff-by-the-thief-of-a-ca](1707-cutoff-by-the-thief-of-a-ca.md) | The thief of a CA revoked all future operators (`fix4-23`) |
 | [1708-scan-of-all-revoked-certificates](1708-scan-of-all-revoked-certificates.md) | Each revocation scanned all revoked certificates of its company (`fix4-22`) |
+| [2004-clock-step-purged-tokens](2004-clock-step-purged-tokens.md) | A short clock step deleted unspent tokens (`core4-3`) |
+| [2005-enrollment-while-clocks-were-ahead](2005-enrollment-while-clocks-were-ahead.md) | An enrollment while the clocks were ahead escapes a cutoff (`core4-2`, open) |

@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -318,14 +319,24 @@ func (s *service) runMaintenance(ctx context.Context, session *connpool.Session)
 		if age := now.Sub(renewalTime); age >= -s.clockSkew && age < ownCertificateLifetime/2 {
 			continue
 		}
-		credential, err := s.renewOwnCertificate(now)
+		credential, err := s.runMaintenanceStep(renewalTime, now)
 		if err != nil {
-			return fmt.Errorf("authority_file: %w", err)
+			return err
 		}
 		session.SetCredential(credential)
 		renewalTime = now
-		if err := s.store.purgeSpentTokens(now); err != nil {
-			return fmt.Errorf("purge spent tokens: %w", err)
-		}
 	}
+}
+
+// runMaintenanceStep purges by the earlier of its two times, so a clock step that ends before the next call deletes no
+// valid token.
+func (s *service) runMaintenanceStep(previousTime, now time.Time) (membership.Credential, error) {
+	credential, err := s.renewOwnCertificate(now)
+	if err != nil {
+		return credential, fmt.Errorf("authority_file: %w", err)
+	}
+	if err := s.store.purgeSpentTokens(slices.MinFunc([]time.Time{previousTime, now}, time.Time.Compare)); err != nil {
+		return credential, fmt.Errorf("purge spent tokens: %w", err)
+	}
+	return credential, nil
 }
