@@ -64,3 +64,5 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [1951-standbys-refusal-ended-the-start](1951-standbys-refusal-ended-the-start.md) | While the primary was down, a lagging standby's refusal ended the start |
 | [1955-repeated-rollback-to-a-record-of-v0.4.0](1955-repeated-rollback-to-a-record-of-v0.4.0.md) | Two rollbacks to a record of v0.4.0 cancelled a revocation |
 | [2041-rolled-back-record-fulfilled-a-request](2041-rolled-back-record-fulfilled-a-request.md) | A rolled-back record fulfilled a waiting `rotate` |
+| [2006-remembered-refusal-was-renewed](2006-remembered-refusal-was-renewed.md) | A remembered refusal was renewed without a login (`client4-1`) |
+| [2007-rollback-to-the-first-lock](2007-rollback-to-the-first-lock.md) | A delete and a rollback to v0.4.0's first lock cancelled a revocation (`client4-2`) |

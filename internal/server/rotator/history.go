@@ -92,8 +92,13 @@ func (c *Credential) selectRecord(
 		state.Value, state.Err = secret.Value, nil
 	}
 	// After a delete, v0.4.0 starts again at generation 0. Its first lock is no copy, and may have the only password.
+	// Pending passwords are random, so a lock with that of the key's first version has not followed a delete.
 	if record := current.Record; record.Version == 0 && record.Generation == 0 && record.PendingPassword != "" {
-		mayUndelete = false
+		first, err := c.readOptionalVersion(ctx, c.stateKey, 1)
+		if err != nil {
+			return stored, err
+		}
+		mayUndelete = mayUndelete && parseRecord(first).Record.PendingPassword == record.PendingPassword
 	}
 	stored, err = credrotation.SelectRecord(current, func(version uint64) (credrotation.StoredRecord, error) {
 		secret, err := c.readRecordVersion(ctx, version, mayUndelete)

@@ -70,19 +70,21 @@ func selectPrimary(ctx context.Context, settings *pgconn.Config, guards []loginG
 	type probeResult struct {
 		index int
 		err   error
+		// isRemembered reports that err is from the guard, which must not count it as a further refusal.
+		isRemembered bool
 	}
 	results, startedCount := make(chan probeResult, len(hosts)), 0
-	failures := make([]error, len(hosts))
+	failures, isRemembered := make([]error, len(hosts)), make([]bool, len(hosts))
 	for slices.Contains(failures, nil) {
 		var nextHostTimer <-chan time.Time
 		if startedCount < len(hosts) {
 			index := startedCount
 			go func() {
-				_, err := guards[index].getRecentResult()
-				if err == nil {
-					err = probePrimary(ctx, hosts[index])
+				if _, refusal := guards[index].getRecentResult(); refusal != nil {
+					results <- probeResult{index: index, err: refusal, isRemembered: true}
+				} else {
+					results <- probeResult{index: index, err: probePrimary(ctx, hosts[index])}
 				}
-				results <- probeResult{index, err}
 			}()
 			startedCount, nextHostTimer = startedCount+1, time.After(nextHostDelay)
 		}
@@ -94,7 +96,7 @@ func selectPrimary(ctx context.Context, settings *pgconn.Config, guards []loginG
 				guards[result.index].recordResult(nil)
 				return nil
 			}
-			failures[result.index] = result.err
+			failures[result.index], isRemembered[result.index] = result.err, result.isRemembered
 			// The caller needs the refusal before its own deadline, to try another password.
 			if errors.Is(classifyPostgreSQLError(result.err), ErrPasswordRefused) {
 				defer time.AfterFunc(refusalTimeout+time.Duration(len(hosts)-startedCount)*nextHostDelay, cancel).Stop()
@@ -104,7 +106,9 @@ func selectPrimary(ctx context.Context, settings *pgconn.Config, guards []loginG
 	isHostUnavailable := false
 	for index, failure := range failures {
 		failure = classifyPostgreSQLError(failure)
-		guards[index].recordResult(failure)
+		if !isRemembered[index] {
+			guards[index].recordResult(failure)
+		}
 		hasAnswered := errors.Is(failure, ErrLoginRefused) || errors.Is(failure, pgconn.ErrStandbyConnection)
 		isHostUnavailable = isHostUnavailable || !hasAnswered
 	}

@@ -54,6 +54,7 @@ func TestCommandEngine(t *testing.T) {
 		"DiscardedRecordRepeatsNoRotation": f.testDiscardedRecordRepeatsNoRotation,
 		"RolledBackRecordIsRotated":        f.testRolledBackRecordIsRotated,
 		"EarlierReleasesLockAfterDelete":   f.testEarlierReleasesLockAfterDelete,
+		"RollbackToFirstLock":              f.testRollbackToEarlierReleasesFirstLock,
 		"EarlierReleasesRecord":            f.testDeleteWithEarlierReleasesRecord,
 		"DeletedValueStaysUnreadable":      f.testDeletedValueStaysUnreadable,
 		"RevocationIsSavedDuringLock":      f.testRevocationIsSavedDuringLock,

@@ -170,6 +170,23 @@ func (f *fixture) testEarlierReleasesLockAfterDelete(t *testing.T) {
 	require.Zero(t, attempt.LockedRecord.Generation)
 }
 
+func (f *fixture) testRollbackToEarlierReleasesFirstLock(t *testing.T) {
+	rotation := buildCommandRotation("first-lock", "", "")
+	stateKey := getStateKey(rotation)
+	lock := []byte(`{"generation":0,"pending_username":"b","pending_password":"first","is_locked":true}`)
+	endtoend.PutValue(t, f.session, stateKey, lock)
+	f.rotateOnce(t, rotation)
+	f.editRecord(t, rotation, func(record *credrotation.Record) {
+		record.Version++
+		record.AddRequest(3, true)
+	})
+	f.commitOperations(t, client.NewDelete(stateKey))
+	endtoend.PutValue(t, f.session, stateKey, lock)
+	record := f.runUntilStep(t, rotation, credrotation.StepPublish).LockedRecord
+	require.True(t, record.IsRevoking)
+	require.EqualValues(t, 3, record.RequiredGeneration)
+}
+
 // testDiscardedRecordRepeatsNoRotation purges the record during a command's login test, before its first write.
 func (f *fixture) testDiscardedRecordRepeatsNoRotation(t *testing.T) {
 	directory := t.TempDir()
