@@ -11,16 +11,30 @@ import (
 
 // checkEarlierLists refuses a change after which a list before next would have a quorum again: of the voters that may
 // not have left it, those that were removed or got a new root since, and f Byzantine ones (M9). No approval precedes a
-// promotion, so all candidates count as promoted. Ending a voter that has not left is never refused.
+// promotion, and a candidate may wait for good, so the change is checked with all and with none of them promoted.
+// Ending a voter that has not left is never refused.
 func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epoch, next *membership.MemberList) error {
-	unchanged, err := predictPromotions(current.MemberList)
+	promotedBefore, err := predictPromotions(current.MemberList)
 	if err != nil {
 		return err
 	}
-	nextCandidates := listCandidates(next)
-	if next, err = predictPromotions(next); err != nil {
+	promotedAfter, err := predictPromotions(next)
+	if err != nil {
 		return err
 	}
+	if err := s.checkListChange(ctx, current, promotedBefore, promotedAfter, next.ListCandidates()); err != nil {
+		return err
+	}
+	if promotedBefore == current.MemberList {
+		return nil
+	}
+	return s.checkListChange(ctx, current, current.MemberList, next, next.ListCandidates())
+}
+
+// checkListChange compares the possible voters of the earlier lists under unchanged and under next.
+func (s *Session) checkListChange(
+	ctx context.Context, current *membership.Epoch, unchanged, next *membership.MemberList, nextCandidates []int,
+) error {
 	isEnded := func(member int) bool { return unchanged.IsVoterEnded(member, next) }
 	isHarmless := next.GetFaultCount() <= unchanged.GetFaultCount() && !slices.ContainsFunc(unchanged.GetVoters(), isEnded)
 	if isHarmless || current.Version == 0 {
@@ -32,7 +46,7 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 	}
 	checkList := func(earlier *membership.MemberList, lagging []int) error {
 		// A returning company counts toward f only once it is promoted.
-		before := earlier.CountPossibleVoters(slices.Concat(lagging, listCandidates(current.MemberList)), unchanged)
+		before := earlier.CountPossibleVoters(slices.Concat(lagging, current.ListCandidates()), unchanged)
 		after := earlier.CountPossibleVoters(slices.Concat(lagging, nextCandidates), next)
 		if len(lagging) > 0 && after > before && after >= earlier.GetQuorumSize() {
 			return newLaggingVotersError(earlier, lagging)
@@ -69,19 +83,10 @@ func (s *Session) checkEarlierLists(ctx context.Context, current *membership.Epo
 	return nil
 }
 
-func listCandidates(members *membership.MemberList) (candidates []int) {
-	for member := range members.Members {
-		if members.IsCandidate(member) {
-			candidates = append(candidates, member)
-		}
-	}
-	return candidates
-}
-
 // predictPromotions returns the list in which all candidates vote, which is members if it has none.
 func predictPromotions(members *membership.MemberList) (next *membership.MemberList, err error) {
 	next = members
-	for _, member := range listCandidates(members) {
+	for _, member := range members.ListCandidates() {
 		if next, err = next.ApplyStep(&wire.MemberListStep{PromotedMember: uint32(member)}); err != nil {
 			return nil, newInvalidError(err)
 		}

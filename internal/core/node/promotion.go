@@ -9,8 +9,8 @@ import (
 
 // promotionLists holds the member lists that a candidate compares before it sends its first INSTALL-KEYS (M9).
 type promotionLists struct {
-	// candidacy holds the lists since the candidate's addition, up to the current one. The addition's approvers
-	// have checked the earlier ones.
+	// candidacy holds the lists after the last one without any candidate, up to the current one. Approvers have
+	// checked the earlier ones.
 	candidacy []*membership.MemberList
 	// promoted follows the current list by the candidate's promotion.
 	promoted *membership.MemberList
@@ -23,7 +23,7 @@ type promotionLists struct {
 func (n *Node) buildPromotionLists() (_ *promotionLists, err error) {
 	lists, members := &promotionLists{}, n.genesis.Epoch.MemberList
 	for {
-		if lists.candidacy = append(lists.candidacy, members); !members.IsCandidate(n.self) {
+		if lists.candidacy = append(lists.candidacy, members); len(members.ListCandidates()) == 0 {
 			lists.candidacy = nil
 		}
 		if members.Version == n.members.Version {

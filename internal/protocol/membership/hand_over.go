@@ -43,6 +43,16 @@ func (l *MemberList) IsVoterEnded(member int, later *MemberList) bool {
 	return !later.IsVoter(member) || !bytes.Equal(l.Members[member].RootCertificate, later.Members[member].RootCertificate)
 }
 
+// ListCandidates returns the indexes of the candidates in ascending order.
+func (l *MemberList) ListCandidates() (candidates []int) {
+	for member := range l.Members {
+		if l.IsCandidate(member) {
+			candidates = append(candidates, member)
+		}
+	}
+	return candidates
+}
+
 // FindConcurrentReplacement returns another candidate that replaces a voter if candidate does too, and otherwise nil.
 // No approval precedes a promotion, so none could check the voters that miss both.
 func (l *MemberList) FindConcurrentReplacement(candidate int) *wire.Member {

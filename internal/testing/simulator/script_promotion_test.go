@@ -37,11 +37,11 @@ func TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum(t *testing.T) {
 	}
 }
 
-// addCandidates returns a function that connects the replica of one candidate. replacedMembers has an entry for each.
-func addCandidates(t *testing.T, voterCount int, replacedMembers ...int) (*Simulation, func(candidate int)) {
+// addCandidates adds one candidate per entry of replacedMembers, and returns a function that connects a spare's replica.
+func addCandidates(t *testing.T, voterCount, spareCount int, replacedMembers ...int) (*Simulation, func(int)) {
 	t.Helper()
 	options := DefaultOptions(voterCount)
-	options.SpareCount = len(replacedMembers)
+	options.SpareCount = spareCount
 	s := startClusterWithOptions(t, options)
 	isConnected := map[int]bool{}
 	dropMessages(s, func(packet Packet) bool {
@@ -68,7 +68,7 @@ func TestM9CandidatesTogetherLeaveFirstListNoQuorum(t *testing.T) {
 		"additions at once":  {4, []int{-1, -1, -1}, []int{4, 5, 6}, []int{3}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, connectCandidate := addCandidates(t, testCase.voterCount, testCase.replaced...)
+			s, connectCandidate := addCandidates(t, testCase.voterCount, len(testCase.replaced), testCase.replaced...)
 			firstList := s.ledger.getLatestEpoch().MemberList
 			for _, member := range testCase.stopped {
 				s.Kill(member)
@@ -89,6 +89,27 @@ func TestM9CandidatesTogetherLeaveFirstListNoQuorum(t *testing.T) {
 			requireSavedPut(t, s, 0)
 		})
 	}
+}
+
+// The approvers of member 7 count member 6 as promoted, so they see no larger f.
+func TestM9LaterCandidateWaitsBesideOneThatWaits(t *testing.T) {
+	const stopped, later = 3, 7
+	s, connectCandidate := addCandidates(t, 4, 4, -1, -1, -1)
+	firstList := s.ledger.getLatestEpoch().MemberList
+	s.Kill(stopped)
+	for _, candidate := range []int{4, 5} {
+		connectCandidate(candidate)
+		waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(candidate) })
+	}
+	requireSavedPut(t, s, 0)
+	connectCandidate(later)
+	s.AddMember(later, -1)
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.True(t, s.ledger.getLatestEpoch().IsCandidate(later), "M9 violated")
+	voterCount := firstList.CountPossibleVoters([]int{stopped}, s.ledger.getLatestEpoch().MemberList)
+	require.Less(t, voterCount, firstList.GetQuorumSize())
+	s.Start(stopped)
+	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(later) })
 }
 
 func TestM9FaultyMembersCannotBlockTheirOwnReplacement(t *testing.T) {

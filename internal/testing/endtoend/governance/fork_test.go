@@ -158,6 +158,22 @@ func TestM9RemovalCountsPendingCandidates(t *testing.T) {
 	}
 }
 
+func TestM9RemovalOfReplacedVoterIsCheckedWhileCandidateWaits(t *testing.T) {
+	c := startCluster(t, endtoend.Options{})
+	added, err := c.AddCompany()
+	require.NoError(t, err)
+	pending, err := c.AddCompany()
+	require.NoError(t, err)
+	c.approveAddition(added.Index)
+	c.approveAddition(pending.Index, "--replace", "org1")
+	c.stopCompanies(5, 6)
+	c.enterCluster(added)
+
+	// org1, org6, org7 and two Byzantine members would be five of the first seven.
+	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org1"), "[org6 org7]")
+	c.RequireCommand(2, "member", "remove", "org7")
+}
+
 func TestM9RemovalCountsReturningCandidateAsRemoved(t *testing.T) {
 	c := startCluster(t, endtoend.Options{})
 	c.stopCompanies(6)
