@@ -41,3 +41,4 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [1741-pacer-measures-its-own-pauses](1741-pacer-measures-its-own-pauses.md) | A catch-up fetched one large block per second (seed 5000744) |
 | [2000-pinned-checkpoints-outlast-a-restart](2000-pinned-checkpoints-outlast-a-restart.md) | Pinned checkpoints outlast a restart |
 | [2003-replayed-checkpoint-was-not-remembered](2003-replayed-checkpoint-was-not-remembered.md) | A replayed checkpoint was stated without a durable digest (seed 3000000651) |
+| [2009-lagging-voters-neither-voted-nor-fetched](2009-lagging-voters-neither-voted-nor-fetched.md) | Lagging voters of six neither voted nor fetched (`scripts-1`) |

@@ -153,7 +153,7 @@ func (n *Node) reportPosition(syncedIndex uint64) {
 func (n *Node) lacksRestoredState() bool { return n.genesis.Restore != nil && n.getEpoch().Number == 0 }
 
 // checkSynchronized applies C4: among the first statuses of some q members, this replica included,
-// at most f are ahead of it.
+// fewer than c are ahead of it. It could not fetch their blocks (C1).
 func (n *Node) checkSynchronized() {
 	if n.recovery.isSynchronized {
 		return
@@ -168,7 +168,7 @@ func (n *Node) checkSynchronized() {
 			aheadCount++
 		}
 	}
-	if notAheadCount+min(aheadCount, n.members.GetFaultCount()) >= n.members.GetQuorumSize() {
+	if notAheadCount+min(aheadCount, n.core.GetConfirmationSize()-1) >= n.members.GetQuorumSize() {
 		n.recovery.isSynchronized = true
 		n.outbox.Notify(NoticeSynchronized, n.self, "C4", fmt.Sprintf("sequence=%d", n.execution.head.Sequence))
 		n.updateVoting()

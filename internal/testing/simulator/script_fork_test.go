@@ -156,6 +156,45 @@ func TestC9ContradictedCheckpointIsForkOnlyIfAllWhoContradictItStateLaterList(t 
 	}
 }
 
+// putBesideLaggingThird starts a third of the voters, which have missed putCount puts, once another third has stopped.
+// Too few members are then ahead to confirm their blocks (C1).
+func putBesideLaggingThird(t *testing.T, voterCount, putCount int) *Write {
+	t.Helper()
+	s, groupSize := startCluster(t, voterCount), voterCount/3
+	requireSavedPut(t, s, 0)
+	for member := range groupSize {
+		s.Kill(voterCount - 1 - member)
+	}
+	for range putCount {
+		requireSavedPut(t, s, 0)
+	}
+	require.NoError(t, s.RunFor(time.Second))
+	for member := range groupSize {
+		s.Kill(groupSize + member)
+		s.Start(voterCount - 1 - member)
+	}
+	write := s.PutFromIdleClient(0)
+	s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
+	require.NoError(t, s.GetError())
+	return write
+}
+
+func TestC4QuorumServesIfFewerThanConfirmationSizeAreAhead(t *testing.T) {
+	for _, voterCount := range []int{6, 9} {
+		for _, putCount := range []int{1, 3} {
+			write := putBesideLaggingThird(t, voterCount, putCount)
+			require.True(t, write.IsDone, "voter_count=%d put_count=%d", voterCount, putCount)
+		}
+	}
+}
+
+func TestFourOfSixVotersServeIfTwoLagFarBehind(t *testing.T) {
+	write := putBesideLaggingThird(t, 6, 40)
+	knownbugtest.ExpectFailure(t, `four of six voters saved no put`, func(t require.TestingT) {
+		require.True(t, write.IsDone, "four of six voters saved no put")
+	})
+}
+
 // The lagging member needs three of its six voters, of which two are removed and a third has stopped.
 func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
 	putAfterRemovals := func(hasCurrentTrustFile bool) *Write {
