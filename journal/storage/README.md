@@ -41,3 +41,4 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [1463-offline-commands-and-bad-sectors](1463-offline-commands-and-bad-sectors.md) | Offline commands stopped at a bad sector that a start repairs |
 | [1464-reserve-for-restart-on-full-disk](1464-reserve-for-restart-on-full-disk.md) | Open: a reserved segment does not make a restart on full disks readable |
 | [1870-key-file-with-another-key](1870-key-file-with-another-key.md) | The scrub overwrote the only intact copy of a key |
+| [2010-released-files-stayed-on-a-full-disk](2010-released-files-stayed-on-a-full-disk.md) | Released files of earlier checkpoints stayed on a full disk (`fix7-2`) |

@@ -26,6 +26,7 @@ func (m *storeModel) overwriteVersion() {
 }
 
 func (m *storeModel) requireOnlyCurrentFiles() {
+	m.store.earlierRemoval.Wait()
 	require.NoError(m.t, m.store.runWrite(m.store.removeUnusedFiles))
 	indexNumbers, err := m.store.files.listNumbers(indexFileSuffix)
 	require.NoError(m.t, err)
@@ -104,6 +105,46 @@ func TestStoreWithoutItsNewestIndexFilesOpensWholePinnedVersion(t *testing.T) {
 	model.restartWithEarlierVersions()
 	snapshot := model.openSnapshot()
 	require.Equal(t, versionNumber, snapshot.GetVersionNumber())
+	require.True(t, maps.EqualFunc(expectedRecords, readAllRecords(t, snapshot), bytes.Equal))
+	require.NoError(t, model.store.Close())
+}
+
+func TestReleasedEarlierFilesAreRemovedWhileWriteWaits(t *testing.T) {
+	model := newStoreModel(t, vfs.NewMem())
+	model.writeRecords(modelKeyCount)
+	model.openSnapshot()
+	for model.store.current.files[1] != nil {
+		model.writeRecords(600)
+	}
+	model.restartWithEarlierVersions()
+	valueBytes, indexBytes := model.sumFileBytes(valueFileSuffix), model.sumFileBytes(indexFileSuffix)
+	require.NoError(t, model.store.runWrite(func() error { // It stands for a commit on a full disk.
+		model.store.ReleaseEarlierVersions()
+		model.store.earlierRemoval.Wait()
+		return nil
+	}))
+	require.Less(t, model.sumFileBytes(valueFileSuffix), valueBytes)
+	require.Less(t, model.sumFileBytes(indexFileSuffix), indexBytes)
+	model.requireOnlyCurrentFiles()
+	require.True(t, maps.EqualFunc(model.records, readAllRecords(t, model.openSnapshot()), bytes.Equal))
+	require.NoError(t, model.store.Close())
+}
+
+// Commits continue in a file that precedes the staged ones, and the sweep moves an installed range there.
+func TestInstalledVersionInFileAfterAllLiveOnesIsKept(t *testing.T) {
+	model := newStoreModel(t, vfs.NewMem())
+	model.store.values.targetFileBytes = defaultValueFileBytes
+	model.writeRecords(modelKeyCount)
+	model.stageRange()()
+	versionNumber, expectedRecords := model.openSnapshot().GetVersionNumber(), maps.Clone(model.records)
+	for len(model.store.current.files) > 1 {
+		model.writeRecords(600)
+	}
+	require.Contains(t, model.store.current.files, uint64(1))
+	model.restartWithEarlierVersions()
+	model.writeRecords(600)
+	snapshot, err := model.store.OpenEarlierSnapshot(versionNumber)
+	require.NoError(t, err)
 	require.True(t, maps.EqualFunc(expectedRecords, readAllRecords(t, snapshot), bytes.Equal))
 	require.NoError(t, model.store.Close())
 }

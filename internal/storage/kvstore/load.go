@@ -50,13 +50,12 @@ func (s *Store) loadFiles(keepsEarlierVersions bool) error {
 		s.values.lastNumber = max(s.values.lastNumber, number)
 	}
 	s.publishIndex(index)
+	s.obsoleteIndexNumbers = slices.DeleteFunc(indexNumbers, s.current.hasIndexFile)
 	if keepsEarlierVersions {
 		s.keepEarlierFiles(valueNumbers)
 	}
-	s.obsoleteIndexNumbers = slices.DeleteFunc(indexNumbers, s.current.hasIndexFile)
-	return errors.Join(
-		s.removeUnusedFiles(),
-		s.removeFilesExcept(valueNumbers, valueFileSuffix, func(number uint64) bool { return s.values.files[number] != nil }))
+	isNeeded := func(number uint64) bool { return s.values.files[number] != nil || s.earlier.hasValueFile(number) }
+	return errors.Join(s.removeUnusedFiles(), s.removeFilesExcept(valueNumbers, valueFileSuffix, isNeeded))
 }
 
 func (s *Store) removeFilesExcept(numbers []uint64, suffix string, isNeeded func(number uint64) bool) error {

@@ -58,8 +58,9 @@ type Store struct {
 	// versionMutex makes loading current and counting its snapshot atomic. Writers hold both mutexes.
 	versionMutex sync.Mutex
 	current      *storeVersion
-	// earlierFiles stands for the versions from before Open, and counts as a snapshot. It may be nil.
-	earlierFiles *storeVersion
+	// earlier is nil once nothing pins it. earlierRemoval then waits for the removal of its files.
+	earlier        *earlierFiles
+	earlierRemoval sync.WaitGroup
 
 	// readMutex is held for reading while a snapshot reads a file, so that Close can wait for that.
 	readMutex sync.RWMutex
@@ -188,5 +189,6 @@ func (s *Store) Close() error {
 	defer s.acquireWriteSlots(maxBackgroundWriteCount)()
 	s.readMutex.Lock()
 	defer s.readMutex.Unlock()
+	s.closeEarlierFiles()
 	return errors.Join(s.values.closeFiles(), s.files.directory.Close())
 }

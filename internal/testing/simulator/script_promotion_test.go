@@ -37,7 +37,7 @@ func TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum(t *testing.T) {
 	}
 }
 
-// addCandidates adds one candidate per entry of replacedMembers, and returns a function that connects a spare's replica.
+// addCandidates adds a candidate per entry of replacedMembers, and returns a function that connects a spare.
 func addCandidates(t *testing.T, voterCount, spareCount int, replacedMembers ...int) (*Simulation, func(int)) {
 	t.Helper()
 	options := DefaultOptions(voterCount)
