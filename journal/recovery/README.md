@@ -42,3 +42,4 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [2000-pinned-checkpoints-outlast-a-restart](2000-pinned-checkpoints-outlast-a-restart.md) | Pinned checkpoints outlast a restart |
 | [2003-replayed-checkpoint-was-not-remembered](2003-replayed-checkpoint-was-not-remembered.md) | A replayed checkpoint was stated without a durable digest (seed 3000000651) |
 | [2009-lagging-voters-neither-voted-nor-fetched](2009-lagging-voters-neither-voted-nor-fetched.md) | Lagging voters of six neither voted nor fetched (`scripts-1`) |
+| [2011-statement-lost-with-the-store](2011-statement-lost-with-the-store.md) | A statement was lost with the store and an unsynced record (seed 3000004875, open) |

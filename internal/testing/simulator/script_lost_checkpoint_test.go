@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -59,4 +60,26 @@ func TestC2ReplayedCheckpointIsStatedDurably(t *testing.T) {
 	require.False(t, s.GetStatus(1).Damage.IsRebuilding)
 	require.NoError(t, s.RunFor(time.Second))
 	requireSavedPut(t, s, 0)
+}
+
+// Member 1 states a checkpoint that only its store has yet, and then loses both its unsynced records and its store.
+func TestCheckpointStaysStatedAfterLossOfStoreAndUnsyncedDigest(t *testing.T) {
+	options := DefaultOptions(4)
+	options.CheckpointIntervalBlocks = 8
+	s := startClusterWithOptions(t, options)
+	damaged := s.machines[1]
+	damaged.diskHang.isLaneHung[node.CheckpointLane] = true
+	for s.GetStatus(0).CheckpointSequence == 0 {
+		requireSavedPut(t, s, 0)
+	}
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	damaged.diskHang = diskHang{isWALHung: true}
+	waitUntil(t, s, func() bool { return len(damaged.disk.statedCheckpoints) > 0 })
+	s.stopMachine(damaged, damaged.disk.syncedCount, true)
+	damaged.diskHang, damaged.disk.store = diskHang{}, mvcc.NewMemoryStore()
+	s.Start(1)
+	err := s.RunFor(time.Second)
+	knownbugtest.ExpectFailure(t, `no longer states checkpoint sequence=8`, func(t require.TestingT) {
+		require.NoError(t, err)
+	})
 }
