@@ -15,8 +15,15 @@ import (
 func ScanCompany(
 	ctx context.Context, session *client.Session, timeout time.Duration, isRecursive bool,
 ) iter.Seq2[string, error] {
+	return ListMount(ctx, session, session.GetCompany(), timeout, isRecursive)
+}
+
+// ListMount is ScanCompany for the mount of company.
+func ListMount(
+	ctx context.Context, session *client.Session, company string, timeout time.Duration, isRecursive bool,
+) iter.Seq2[string, error] {
 	scan := &call{
-		agent: &Agent{config: Config{Timeout: timeout}}, session: session, mount: mount{target: session.GetCompany()},
+		agent: &Agent{config: Config{Timeout: timeout}}, session: session, mount: mount{target: company},
 		ctx: ctx, request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil),
 	}
 	return scan.iterateCompany(client.ListOptions{IsRecursive: isRecursive})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 )
 
 const (
@@ -136,31 +137,39 @@ func (f *changeFeed) getCursor() (cursor client.Cursor, hasWatch bool) {
 }
 
 func (f *changeFeed) addWatches(from client.Cursor) error {
-	ctx, cancel := context.WithTimeout(f.ctx, f.timeout)
-	defer cancel()
-	if err := f.checkDeletions(ctx); err != nil {
+	reader := feedReader{retries: connpool.NewRetryGate(), timeout: f.timeout}
+	if err := reader.runRead(f.ctx, f.checkDeletions); err != nil {
 		return err
 	}
 	var lists, starts errgroup.Group
-	starts.SetLimit(maxSubscriptionReadCount)
-	for _, company := range f.session.GetClient().GetTrust().GetAllCompanies() {
-		lists.Go(func() error {
-			targetsByNamespace, err := listTargets(ctx, f.session, company)
-			for _, targets := range targetsByNamespace {
-				starts.Go(func() (err error) {
-					for index := 0; index < len(targets) && err == nil; index++ {
-						err = ignoreDenial(f.addWatch(ctx, targets[index], from))
-						if errors.Is(err, client.ErrNotFound) && from == (client.Cursor{}) {
-							err = nil // The namespace was deleted before the feed's start.
-						}
-					}
-					return err
-				})
-			}
+	companies := f.session.GetClient().GetTrust().GetAllCompanies()
+	targetsByCompany := make([]map[string][]string, len(companies))
+	for index, company := range companies {
+		lists.Go(func() (err error) {
+			targetsByCompany[index], err = reader.listTargets(f.ctx, f.session, company)
 			return err
 		})
 	}
-	return errors.Join(lists.Wait(), starts.Wait())
+	listErr := lists.Wait()
+	ctx, cancel := context.WithTimeout(f.ctx, f.timeout)
+	defer cancel()
+	starts.SetLimit(maxSubscriptionReadCount)
+	for _, targetsByNamespace := range targetsByCompany {
+		for _, targets := range targetsByNamespace {
+			starts.Go(func() (err error) {
+				for index := 0; index < len(targets) && err == nil; index++ {
+					err = ignoreDenial(reader.runRead(ctx, func(ctx context.Context) error {
+						return f.addWatch(ctx, targets[index], from)
+					}))
+					if errors.Is(err, client.ErrNotFound) && from == (client.Cursor{}) {
+						err = nil // The namespace was deleted before the feed's start.
+					}
+				}
+				return err
+			})
+		}
+	}
+	return errors.Join(listErr, starts.Wait())
 }
 
 // checkDeletions returns client.ErrNotFound to an operator if a scope of its company was deleted since the first call.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
@@ -24,6 +25,8 @@ func newAccessChangedError(target string) error {
 type targetList struct {
 	// targets maps a prefix or key to true if it contains the end of a page, and to false if it only has a listed grant.
 	targets map[string]bool
+	// ownTargets has those with a grant that covers the session's ID. Another target's grants name groups, if it has any.
+	ownTargets map[string]bool
 	// lastChange is a block since which no listed grant has changed.
 	lastChange uint64
 }
@@ -35,7 +38,7 @@ func (l targetList) splitByNamespace() map[string]targetList {
 		segments := strings.SplitN(target, "/", 3)
 		prefix := segments[0] + "/" + segments[1] + "/"
 		if lists[prefix].targets == nil {
-			lists[prefix] = targetList{targets: map[string]bool{}, lastChange: l.lastChange}
+			lists[prefix] = targetList{targets: map[string]bool{}, ownTargets: l.ownTargets, lastChange: l.lastChange}
 		}
 		lists[prefix].targets[target] = containsPageEnd
 	}
@@ -90,7 +93,10 @@ func (c *call) listNamespacePages() (pages []client.Page, _ error) {
 // listGrantedTargets returns the prefixes and keys inside outer that the session may be able to read. A key's grant can
 // move to an earlier page meanwhile, but only to a scope that contains the end of a page, so it includes those.
 func (c *call) listGrantedTargets(outer string) (targetList, error) {
-	list := targetList{targets: map[string]bool{}}
+	list := targetList{targets: map[string]bool{}, ownTargets: map[string]bool{}}
+	id := c.session.GetID()
+	trustDomain, _, _ := strings.Cut(strings.TrimPrefix(id, "spiffe://"), "/")
+	groupPrefix := pki.BuildGroupID(trustDomain, "") // A renewal of the certificate can change the session's groups.
 	addScope := func(scope string, containsPageEnd bool) {
 		target := operation.ConvertToKeyOrPrefix(scope)
 		if target != outer && isCovered(target, outer) {
@@ -106,7 +112,12 @@ func (c *call) listGrantedTargets(outer string) (targetList, error) {
 			return targetList{}, err
 		}
 		for _, grant := range page.Grants {
-			if grant.Permission&client.PermissionRead != 0 {
+			switch {
+			case grant.Permission&client.PermissionRead == 0:
+			case operation.CoversPrincipal(grant.Grantee, id):
+				addScope(grant.Scope, false)
+				list.ownTargets[operation.ConvertToKeyOrPrefix(grant.Scope)] = true
+			case strings.HasPrefix(grant.Grantee, groupPrefix):
 				addScope(grant.Scope, false)
 			}
 		}
@@ -145,41 +156,65 @@ func listScopesAround(pageEnd string) (scopes []string) {
 // A denial alone proves nothing, because a grant can be replaced and restored. So it lists the grants again until each
 // denial is known to have held during the last list. It returns ErrDenied if the certificate is refused.
 func (c *call) findReadableTargets(outer string, list targetList, maxCount int) ([]string, error) {
-	var earlierDenials map[string]client.PermissionState
-	for checkCount, isListUnchanged := 0, false; checkCount < maxAccessCheckCount; checkCount++ {
-		var readable []string
-		denials, isStable := map[string]client.PermissionState{}, true
-		for _, target := range slices.Compact(append([]string{outer}, slices.Sorted(maps.Keys(list.targets))...)) {
-			if len(readable) > 0 && isCovered(target, readable[len(readable)-1]) {
-				continue
-			}
-			earlier, wasDenied := earlierDenials[target]
-			// Its grants were in effect at the denial, so they are blocked or name other identities.
-			if wasDenied && isListUnchanged && target != outer && !list.targets[target] {
-				denials[target] = earlier
-				continue
-			}
-			c.restartTimeout()
-			state, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.PermissionState, error) {
-				return c.session.GetPermissionState(c.ctx, target)
-			})
-			if err != nil {
-				return nil, err
-			}
-			if state.Permissions&client.PermissionRead == 0 {
-				denials[target], isStable = state, isStable && wasDenied && state == earlier
-			} else if readable = append(readable, target); len(readable) == maxCount {
-				return readable, nil
-			}
-		}
-		if isStable {
-			return readable, nil
+	check := accessCheck{outer: outer, list: list, maxCount: maxCount}
+	for range maxAccessCheckCount {
+		readable, isComplete, err := c.checkTargets(&check)
+		if err != nil || isComplete {
+			return readable, err
 		}
 		next, err := c.listGrantedTargets(outer)
 		if err != nil {
 			return nil, err
 		}
-		list, earlierDenials, isListUnchanged = next, denials, next.lastChange <= list.lastChange
+		check.list, check.isListUnchanged = next, next.lastChange <= check.list.lastChange
 	}
 	return nil, newAccessChangedError(outer)
+}
+
+// accessCheck is the state of findReadableTargets between its calls of checkTargets.
+type accessCheck struct {
+	outer    string
+	maxCount int
+	list     targetList
+	// denials were read before list. If isListUnchanged, the grants of list were in effect at each of them.
+	denials         map[string]client.PermissionState
+	isListUnchanged bool
+}
+
+// checkTargets reads the permissions on check.outer and the targets of check.list, and replaces check.denials.
+func (c *call) checkTargets(check *accessCheck) (readable []string, isComplete bool, _ error) {
+	list, earlierDenials := check.list, check.denials
+	check.denials, isComplete = map[string]client.PermissionState{}, true
+	for _, target := range slices.Compact(append([]string{check.outer}, slices.Sorted(maps.Keys(list.targets))...)) {
+		if len(readable) > 0 && isCovered(target, readable[len(readable)-1]) {
+			continue
+		}
+		earlier, wasDenied := earlierDenials[target]
+		// A denial despite the session's own grant is a block, which applies to the whole namespace.
+		mayBeBlocked := wasDenied && list.ownTargets[target]
+		if mayBeBlocked && check.isListUnchanged {
+			return readable, true, nil
+		}
+		// Its grants were in effect at the denial, so they are blocked or name other groups.
+		if wasDenied && check.isListUnchanged && target != check.outer && !list.targets[target] {
+			check.denials[target] = earlier
+			continue
+		}
+		c.restartTimeout()
+		state, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.PermissionState, error) {
+			return c.session.GetPermissionState(c.ctx, target)
+		})
+		if err != nil {
+			return nil, false, err
+		}
+		if state.Permissions&client.PermissionRead == 0 {
+			check.denials[target], isComplete = state, isComplete && wasDenied && state == earlier
+			if mayBeBlocked { // Reads of the other targets would only lengthen the interval that must be free of changes.
+				return readable, state == earlier, nil
+			}
+		} else if readable = append(readable, target); len(readable) == check.maxCount {
+			return readable, true, nil
+		}
+	}
+	return readable, isComplete, nil
 }

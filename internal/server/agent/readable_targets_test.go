@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -122,4 +124,81 @@ func TestListFailsIfAccessKeepsChanging(t *testing.T) {
 		require.Error(t, err)
 	}
 	require.ErrorContains(t, err, "the access to org1/web/ has changed during each of 8 checks")
+}
+
+// listDuringOtherRemovals lists org1 while another identity's grant on org1/default is added and removed before every
+// fifth read. That namespace has 12 key grants to the result of prepare, which the returned session cannot use.
+func listDuringOtherRemovals(
+	t *testing.T, prepare func(*endtoend.Cluster) (lister *client.Session, grantee string),
+) (errs []error) {
+	const keyCount, readsPerRemoval = 12, 5
+	cluster := endtoend.StartCluster(t, endtoend.Options{})
+	operator, change := cluster.OpenSession(0), client.AccessChange{}
+	lister, grantee := prepare(cluster)
+	for index := range keyCount {
+		change.SetGrants = append(change.SetGrants, client.ScopedGrant{
+			Scope: fmt.Sprintf("org1/default/%d", index),
+			Grant: client.Grant{Grantee: grantee, Permission: client.PermissionRead},
+		})
+	}
+	require.NoError(t, operator.ChangeAccess(endtoend.NewContext(t), change))
+	ctx := &readHookContext{Context: t.Context(), hook: func(readIndex int) {
+		if readIndex%readsPerRemoval == 0 {
+			grant := client.Grant{Grantee: "spiffe://org3.example/job", Permission: client.PermissionRead}
+			_, err := operator.Grant(endtoend.NewContext(t), "org1/default", grant)
+			require.NoError(t, err)
+			_, err = operator.RevokeGrant(endtoend.NewContext(t), "org1/default", grant.Grantee)
+			require.NoError(t, err)
+		}
+	}}
+	for name, err := range agent.ListMount(ctx, lister, "org1", endtoend.OperationTimeout, false) {
+		require.Empty(t, name)
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+func TestListIgnoresGrantsOfOtherIdentities(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, listDuringOtherRemovals(t, func(cluster *endtoend.Cluster) (*client.Session, string) {
+		return cluster.OpenSession(1), "spiffe://org2.example/workload"
+	}))
+}
+
+func TestListOfBlockedIdentitySucceedsDuringOtherRemovals(t *testing.T) {
+	t.Parallel()
+	require.Empty(t, listDuringOtherRemovals(t, func(cluster *endtoend.Cluster) (*client.Session, string) {
+		operator, scanner := openScanner(t, cluster)
+		_, err := operator.BlockIdentity(endtoend.NewContext(t), "org1/default", scanner.GetID())
+		require.NoError(t, err)
+		return scanner, scanner.GetID()
+	}))
+}
+
+func TestListIgnoresGrantsOfOtherGroups(t *testing.T) {
+	t.Parallel()
+	errs := listDuringOtherRemovals(t, func(cluster *endtoend.Cluster) (*client.Session, string) {
+		return cluster.OpenSession(1), "spiffe://org2.example/heptad/group/billing"
+	})
+	knownbugtest.ExpectFailure(t, "has changed during each of 8 checks", func(t require.TestingT) {
+		require.NoError(t, errors.Join(errs...))
+	})
+}
+
+func TestFeedWaitsForRequestQuota(t *testing.T) {
+	t.Parallel()
+	cluster := endtoend.StartCluster(t, endtoend.Options{})
+	operator := cluster.OpenSession(0)
+	pollErr, startErr := agent.PollFeedAfterChange(t.Context(), operator, endtoend.OperationTimeout, func() {
+		for member := range 5 {
+			cluster.RequireCommand(member, "proposal", "quota", "org1", "--max-requests-per-second", "500")
+		}
+		var err error
+		for ctx := endtoend.NewContext(t); err == nil; {
+			_, err = operator.ListGrantPage(ctx, "org1/", "")
+		}
+		require.ErrorIs(t, err, client.ErrRateLimited)
+	})
+	require.NoError(t, startErr)
+	require.NoError(t, pollErr)
 }

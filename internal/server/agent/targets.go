@@ -5,20 +5,41 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 )
 
+// feedReader runs the reads of one poll of a changeFeed. Those that the request quota refuses wait in turn.
+type feedReader struct {
+	retries connpool.RetryGate
+	// timeout bounds each attempt and each read's retries, because a whole poll can take longer under a low quota.
+	timeout time.Duration
+}
+
+func (r feedReader) runRead(ctx context.Context, read func(context.Context) error) error {
+	return r.retries.RunRequest(ctx, r.timeout, clientcore.ErrRateLimited, func() error {
+		ctx, cancel := context.WithTimeout(ctx, r.timeout)
+		defer cancel()
+		return read(ctx)
+	})
+}
+
 // listTargets returns the prefixes and keys of company that session may be able to read, each before those inside it.
-func listTargets(
+func (r feedReader) listTargets(
 	ctx context.Context, session *client.Session, company string,
 ) (targetsByNamespace map[string][]string, err error) {
-	namespaces, err := collectNamespaces(ctx, session, company)
+	namespaces, err := r.collectNamespaces(ctx, session, company)
 	if err != nil {
 		return nil, err
 	}
-	grants, err := session.ListGrants(ctx, client.GrantFilter{Scope: company + "/"})
+	var grants []client.ScopedGrant
+	err = r.runRead(ctx, func(ctx context.Context) (err error) {
+		grants, err = session.ListGrants(ctx, client.GrantFilter{Scope: company + "/"})
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -27,9 +48,7 @@ func listTargets(
 	if slices.ContainsFunc(grants, func(grant client.ScopedGrant) bool {
 		return strings.Count(grant.Scope, "/") == 1 && !strings.HasSuffix(grant.Scope, "/") && !namespaces[grant.Scope]
 	}) {
-		later, err := connpool.RetryRequest(ctx, client.ErrRateLimited, func() (map[string]bool, error) {
-			return collectNamespaces(ctx, session, company)
-		})
+		later, err := r.collectNamespaces(ctx, session, company)
 		if err != nil {
 			return nil, err
 		}
@@ -49,13 +68,19 @@ func listTargets(
 	return targetsByNamespace, nil
 }
 
-func collectNamespaces(ctx context.Context, session *client.Session, company string) (map[string]bool, error) {
+func (r feedReader) collectNamespaces(
+	ctx context.Context, session *client.Session, company string,
+) (map[string]bool, error) {
 	isListed := map[string]bool{}
-	for namespace, err := range session.ListNamespaces(ctx, company) {
-		if err != nil {
-			return nil, err
+	err := r.runRead(ctx, func(ctx context.Context) error {
+		clear(isListed)
+		for namespace, err := range session.ListNamespaces(ctx, company) {
+			if err != nil {
+				return err
+			}
+			isListed[namespace] = true
 		}
-		isListed[namespace] = true
-	}
-	return isListed, nil
+		return nil
+	})
+	return isListed, err
 }
