@@ -65,9 +65,16 @@ $(PEER_DIRECTORY)/prometheus/bin/prometheus:
 check-install:
 	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/testing/endtoend
 
-# The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
+# The simulator's tests use every core and have no wall-clock limits, so they must not run beside tests that have some.
+.PHONY: test-real-time test-simulator
 test:
-	go test -timeout 30m $$(go list ./... | grep -v /cmd/heptad-harness$$)
+	$(MAKE) test-real-time
+	$(MAKE) test-simulator
+test-simulator:
+	go test -timeout 60m ./internal/testing/simulator
+# The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
+test-real-time:
+	go test -timeout 30m $$(go list ./... | grep -v -e /cmd/heptad-harness$$ -e /internal/testing/simulator$$)
 	go test -timeout 30m ./cmd/heptad-harness
 
 # Upgrades a cluster of v0.4.0's binary to this tree's. Needs a git clone that has RELEASED_COMMIT.

@@ -10,6 +10,7 @@ import (
 
 // TestChecksCanFail gives each check what a defective replica or client would produce.
 func TestChecksCanFail(t *testing.T) {
+	t.Parallel()
 	otherDigest := bytes.Repeat([]byte{1}, len(wire.Digest{}))
 	buildBlockBallot := func(s *Simulation, phase wire.Phase) *wire.Ballot {
 		return buildBallot(phase, 0, s.GetCommittedBlock(s.GetCommittedSequence()))

@@ -10,6 +10,7 @@ import (
 )
 
 func TestClientErrorIsAcceptedOnlyBesideMoreThanFaultCountSteppedOrByzantineMembers(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		liars, steppedMembers   []int
 		startsLater, isAccepted bool

@@ -10,6 +10,7 @@ import (
 )
 
 func TestIdleClusterTruncatesWAL(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.CheckpointIntervalBlocks, options.Limits.SegmentBytes = 1<<30, 1<<30
 	s := New(options)
@@ -20,6 +21,7 @@ func TestIdleClusterTruncatesWAL(t *testing.T) {
 }
 
 func TestC2TransferThatTheLogOvertakesPinsNoCheckpoint(t *testing.T) {
+	t.Parallel()
 	const lagging = 3
 	options := DefaultOptions(4)
 	options.Limits.RetainedLogBytes, options.LaneLatencies[node.TransferLane] = 1<<30, 100*time.Millisecond

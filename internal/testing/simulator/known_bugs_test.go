@@ -30,6 +30,7 @@ func stopReplacedMemberDuringHandOver(t *testing.T, down, replaced, added int) *
 }
 
 func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
+	t.Parallel()
 	const down, replaced, added = 2, 3, 4
 	s := stopReplacedMemberDuringHandOver(t, down, replaced, added)
 	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
@@ -38,6 +39,7 @@ func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
 }
 
 func TestHandOverBesideMoreThanFaultCountStoppedVotersWaitsForOne(t *testing.T) {
+	t.Parallel()
 	const down, replaced, added = 2, 3, 4
 	s := stopReplacedMemberDuringHandOver(t, down, replaced, added)
 	write := s.Put(0)
@@ -74,6 +76,7 @@ func addReturningReplicaWhoseVotersHaveLeft(t *testing.T, returning int) *Simula
 }
 
 func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
+	t.Parallel()
 	const returning = 4
 	s := addReturningReplicaWhoseVotersHaveLeft(t, returning)
 	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
@@ -82,6 +85,7 @@ func TestReturningReplicaFollowsListsThatItsVotersHaveLeft(t *testing.T) {
 }
 
 func TestReturningReplicaWhoseVotersHaveLeftJoinsAfterRestart(t *testing.T) {
+	t.Parallel()
 	const returning = 4
 	s := addReturningReplicaWhoseVotersHaveLeft(t, returning)
 	require.True(t, s.ledger.getLatestEpoch().IsCandidate(returning), "one voter's report must not suffice")
@@ -95,6 +99,7 @@ func TestReturningReplicaWhoseVotersHaveLeftJoinsAfterRestart(t *testing.T) {
 
 // Two members have prepared the put, and the disks of the others take no record.
 func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 1)
 	require.NoError(t, s.RunFor(20*time.Millisecond))
@@ -112,6 +117,7 @@ func TestKeyWithOverdueWriteIsReadableOnFullDisks(t *testing.T) {
 
 // Two members have locked a block, and their disks fill before their COMMITs leave. They have no room for the segment that a start opens.
 func TestOtherKeysAreReadableAfterRestartOnFullDisks(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 1)
 	require.NoError(t, s.RunFor(20*time.Millisecond))
@@ -139,6 +145,7 @@ func TestOtherKeysAreReadableAfterRestartOnFullDisks(t *testing.T) {
 
 // Nothing that the two replicas can reach tells this from a rollback of both disks.
 func TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	for member := range 2 {
@@ -153,6 +160,7 @@ func TestClusterStartsWhileMoreThanFaultCountIssuersStaySilent(t *testing.T) {
 
 // The signed deadline is that of a host whose clock is two minutes ahead.
 func TestWriteOfHostWithFastClockEndsWithinTwoMinutes(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "proposal", "new_view") })

@@ -45,6 +45,7 @@ var regressionSeeds = []uint64{
 }
 
 func TestRegressionSeeds(t *testing.T) {
+	t.Parallel()
 	for _, seed := range regressionSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -59,6 +60,7 @@ func TestRegressionSeeds(t *testing.T) {
 }
 
 func TestVoteForgedWithRetiredKeyDoesNotHaltTheCluster(t *testing.T) {
+	t.Parallel()
 	const lagging, liar = 2, 3
 	options := DefaultOptions(4)
 	options.Liars = []int{liar}
@@ -77,6 +79,7 @@ func TestVoteForgedWithRetiredKeyDoesNotHaltTheCluster(t *testing.T) {
 }
 
 func TestCatchUpTimeoutFollowsLatencyAfterPause(t *testing.T) {
+	t.Parallel()
 	const paused = 3
 	s := New(DefaultOptions(4))
 	requireSavedPut(t, s, 0)
@@ -104,6 +107,7 @@ func TestCatchUpTimeoutFollowsLatencyAfterPause(t *testing.T) {
 }
 
 func TestViewChangeFetchesFullWindowOnSlowNetwork(t *testing.T) {
+	t.Parallel()
 	const lagging = 3
 	options := DefaultOptions(4)
 	options.NetworkLatency, options.DiskLatency = 25*time.Millisecond, 100*time.Microsecond
@@ -133,6 +137,7 @@ func TestViewChangeFetchesFullWindowOnSlowNetwork(t *testing.T) {
 }
 
 func TestSnapshotIsConfirmedAfterRestartOneCheckpointAhead(t *testing.T) {
+	t.Parallel()
 	const ahead, behind, stopped, lagging = 0, 1, 2, 3
 	options := DefaultOptions(4)
 	options.CheckpointIntervalBlocks, options.Limits = 3, node.Limits{RetainedLogBytes: 1, SegmentBytes: 1}
@@ -157,6 +162,7 @@ func TestSnapshotIsConfirmedAfterRestartOneCheckpointAhead(t *testing.T) {
 }
 
 func TestOwnCommitCountsOnlyAfterLockIsSynced(t *testing.T) {
+	t.Parallel()
 	const liar, slow, locked, excluded = 0, 1, 2, 3
 	s := startCluster(t, 4, liar)
 	headSequence := s.GetCommittedSequence()
@@ -191,6 +197,7 @@ func TestOwnCommitCountsOnlyAfterLockIsSynced(t *testing.T) {
 }
 
 func TestPrimaryBatchesRequestsWhileExecutionLags(t *testing.T) {
+	t.Parallel()
 	const writeCount = 300
 	options := DefaultOptions(4)
 	// Execution is limited to about 60 blocks per second, and 400 writes per second arrive.
@@ -208,6 +215,7 @@ func TestPrimaryBatchesRequestsWhileExecutionLags(t *testing.T) {
 }
 
 func TestRestartRecordsTheAuditEntriesAfterTheCheckpointAgain(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	require.NoError(t, s.RunFor(300*time.Millisecond))
@@ -221,6 +229,7 @@ func TestRestartRecordsTheAuditEntriesAfterTheCheckpointAgain(t *testing.T) {
 }
 
 func TestOldDiskRecordsItsRecoveryBeforeAnythingElse(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	rollBack, savedPosition := s.SaveDisk(1), s.machines[1].disk.getPosition()
 	requireSavedPut(t, s, 0)
@@ -233,6 +242,7 @@ func TestOldDiskRecordsItsRecoveryBeforeAnythingElse(t *testing.T) {
 }
 
 func TestLastDecisionIsSyncedWithoutAnotherBlock(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	survivor := s.companies[1].machine.process
@@ -247,6 +257,7 @@ func TestLastDecisionIsSyncedWithoutAnotherBlock(t *testing.T) {
 // The first statuses name a block whose decision their senders then lose. It commits again only with the
 // vote of the replica that has seen those statuses.
 func TestC4ReplicaDoesNotWaitForDecisionThatItsPeersLost(t *testing.T) {
+	t.Parallel()
 	const starting = 3
 	s := startCluster(t, 4)
 	s.Crash(starting)

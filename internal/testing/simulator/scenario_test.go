@@ -38,6 +38,7 @@ func requireFailure(t *testing.T, err error, expectedRule Rule) {
 }
 
 func TestWriteSurvivesPrimaryThatAloneSawTheCommitQuorum(t *testing.T) {
+	t.Parallel()
 	s := New(DefaultOptions(4))
 	requireSavedPut(t, s, 0)
 	removeFilter := s.AddFilter(func(packet Packet) bool { return packet.To == 0 || packet.Message.GetCommit() == nil })
@@ -58,6 +59,7 @@ func TestWriteSurvivesPrimaryThatAloneSawTheCommitQuorum(t *testing.T) {
 }
 
 func TestRelayedVoteIsRejectedUnderK6(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.Liars = []int{3}
 	s := New(options)
@@ -77,6 +79,7 @@ func TestRelayedVoteIsRejectedUnderK6(t *testing.T) {
 }
 
 func TestLostAndOldDisksRecoverBySnapshot(t *testing.T) {
+	t.Parallel()
 	s := New(DefaultOptions(7))
 	requireSavedPut(t, s, 0)
 	rollBack := s.SaveDisk(5)
@@ -92,6 +95,7 @@ func TestLostAndOldDisksRecoverBySnapshot(t *testing.T) {
 }
 
 func TestClusterStartsAfterEveryCertificateHasExpired(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.RotationInterval = 2 * time.Second
 	s := New(options)
@@ -105,6 +109,7 @@ func TestClusterStartsAfterEveryCertificateHasExpired(t *testing.T) {
 }
 
 func TestEclipsedClientGetsNoAnswer(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(7)
 	options.Liars, options.Lies = []int{5, 6}, Lies{LiesToClients: true, LiesInCatchUp: true}
 	s := New(options)
@@ -133,6 +138,7 @@ func TestEclipsedClientGetsNoAnswer(t *testing.T) {
 }
 
 func TestRunUntilReportsTimeout(t *testing.T) {
+	t.Parallel()
 	s := New(DefaultOptions(4))
 	s.Partition(0, 1)
 	write := s.Put(0)

@@ -9,6 +9,7 @@ import (
 
 // Each gateway delays every packet, as when a fleet has overloaded them or the replicas.
 func TestHostAddsLittleToAnOverloadOfAllGateways(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender := s.clients[0]
 	tamperWithAllGateways(s, buildDelay(3*time.Second, 3*time.Second))
@@ -28,6 +29,7 @@ func TestHostAddsLittleToAnOverloadOfAllGateways(t *testing.T) {
 
 // On real processes, a loaded machine can cause a dial too.
 func TestRotationsUnderLoadCauseNoDialOrHandshake(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender, previous := s.clients[0], s.ledger.getLatestEpoch()
 	dialCount := sender.router.dialCount

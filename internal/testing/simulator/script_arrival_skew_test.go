@@ -13,6 +13,7 @@ import (
 // A stalled host's request reaches some members seconds after the others. The primary's proposal of a forwarded
 // request then waits at the backup behind blocks whose bodies it has to fetch.
 func TestV5RequestsThatReachRandomMembersCauseNoSuspicion(t *testing.T) {
+	t.Parallel()
 	s, writer := startClusterOnSites(t, 0)
 	// Fetched blocks are bulk data, which a busy link delays more than statuses.
 	s.AddFilter(func(packet Packet) bool {

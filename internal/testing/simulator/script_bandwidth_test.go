@@ -28,6 +28,7 @@ func computeTransferLimit(byteCount, megabits int) time.Duration {
 }
 
 func TestO9LargePutCrossesSlowLinksOnce(t *testing.T) {
+	t.Parallel()
 	const valueBytes, backupCount = 1000 << 10, 6
 	for _, megabits := range []int{10, 50} {
 		for _, isPrimaryBlocked := range []bool{false, true} {
@@ -48,6 +49,7 @@ func TestO9LargePutCrossesSlowLinksOnce(t *testing.T) {
 }
 
 func TestO9CatchUpOnSlowLinkFetchesLittleTwice(t *testing.T) {
+	t.Parallel()
 	const lagging, megabits, missedBytes = 3, 10, 20 << 20
 	for name, testCase := range map[string]struct {
 		blockCount int
@@ -85,6 +87,7 @@ func TestO9CatchUpOnSlowLinkFetchesLittleTwice(t *testing.T) {
 }
 
 func TestO9PrimaryThatTricklesBytesIsReplaced(t *testing.T) {
+	t.Parallel()
 	for bytesPerSecond, limit := range map[int]time.Duration{16 << 10: 5 * time.Second, 1 << 20: 25 * time.Second} {
 		s := startClusterOnSlowLinks(t, 4, 0)
 		dropMessages(s, func(packet Packet) bool { return packet.From == 0 && !isMessageKind(packet, "status") })
@@ -100,6 +103,7 @@ func TestO9PrimaryThatTricklesBytesIsReplaced(t *testing.T) {
 
 // Simultaneous writes reach the replicas in different orders, so a backup times the last one in the pipeline.
 func TestO9SimultaneousLargeWritesRaiseNoSuspicion(t *testing.T) {
+	t.Parallel()
 	for _, testCase := range []struct {
 		megabits, valueBytes int
 		latency              time.Duration
@@ -119,10 +123,12 @@ func TestO9SimultaneousLargeWritesRaiseNoSuspicion(t *testing.T) {
 
 // The writes of one transfer exceed the retained log. The link is cut once in the transfer, and once in the replay of the log.
 func TestC2TransferThatOutlastsRetainedLogIsTheOnlyOne(t *testing.T) {
+	t.Parallel()
 	requireSingleTransferAcrossCuts(t, time.Second)
 }
 
 func TestC2TransferOutlastsLongCut(t *testing.T) {
+	t.Parallel()
 	requireSingleTransferAcrossCuts(t, 17*time.Second)
 }
 
@@ -170,6 +176,7 @@ func requireSingleTransferAcrossCuts(t *testing.T, firstCutDuration time.Duratio
 }
 
 func TestC2LeaseKeepsLogInProportionToState(t *testing.T) {
+	t.Parallel()
 	const liar = 3
 	s := startCluster(t, 4, liar)
 	rewriteStatuses(s, []int{liar}, func(_ int, status *wire.Status) { status.LeasedLogSequence = 1 })
@@ -184,6 +191,7 @@ func TestC2LeaseKeepsLogInProportionToState(t *testing.T) {
 }
 
 func TestO9TricklingBytesCauseFewStatuses(t *testing.T) {
+	t.Parallel()
 	const liar, receiver = 3, 1
 	s := startClusterOnSlowLinks(t, 4, liar)
 	statusCounts := make([]int, 4)
@@ -215,6 +223,7 @@ func startWithLaggingReplica(t *testing.T, writeCount, valueBytes int) (s *Simul
 
 // A replica whose log request has failed also asks for votes. On a slow link, they kept every response from arriving.
 func TestO7ResentVotesAreLimitedInRate(t *testing.T) {
+	t.Parallel()
 	s, lagging := startWithLaggingReplica(t, 50, 0)
 	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "log_response", "block_response") })
 	voteCount := 0
@@ -231,6 +240,7 @@ func TestO7ResentVotesAreLimitedInRate(t *testing.T) {
 
 // A log response of the primary looks like a proposal that is arriving.
 func TestC1CatchUpFromPrimaryFetchesNoBlockTwice(t *testing.T) {
+	t.Parallel()
 	const valueCount, valueBytes, megabits = 12, 1000 << 10, 10
 	s, lagging := startWithLaggingReplica(t, valueCount, valueBytes)
 	s.options.LinkBytesPerSecond = megabits * bytesPerMegabit
@@ -248,6 +258,7 @@ func TestC1CatchUpFromPrimaryFetchesNoBlockTwice(t *testing.T) {
 
 // Each part takes longer than the stall timeout, and the connections stay open while nothing arrives.
 func TestC2SilentOutageIsNoStallOfTransfer(t *testing.T) {
+	t.Parallel()
 	const lagging = 3
 	options := DefaultOptions(4)
 	options.MaxClockSkew, options.ValuePaddingBytes, options.CheckpointIntervalBlocks = 30*time.Second, 900<<10, 8
@@ -277,6 +288,7 @@ func TestC2SilentOutageIsNoStallOfTransfer(t *testing.T) {
 
 // The host does not reach the primary, so the backups forward the put over the slow links.
 func TestLargePutOnVerySlowLinksReplacesNoPrimary(t *testing.T) {
+	t.Parallel()
 	s := startClusterOnSlowLinks(t, 7)
 	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 2*bytesPerMegabit, 1000<<10
 	s.BlockClients(0)
@@ -289,6 +301,7 @@ func TestLargePutOnVerySlowLinksReplacesNoPrimary(t *testing.T) {
 
 // Known issue: the backups cannot tell this primary from one that imitates a slow link.
 func TestO9SmallWritesBehindLargeBodyReplaceNoPrimary(t *testing.T) {
+	t.Parallel()
 	s := startClusterOnSlowLinks(t, 7)
 	writer := startDirectWriter(t, s)
 	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 10*bytesPerMegabit, 1000<<10

@@ -14,6 +14,7 @@ import (
 
 // Every replica has each request from a gateway, so the primary needs no body from a backup.
 func TestBacklogOfLargeWritesIsNotForwardedWhole(t *testing.T) {
+	t.Parallel()
 	const writeCount, valueBytes = 40, 300 << 10
 	s := startClusterOnSlowLinks(t, 7)
 	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 100*bytesPerMegabit, valueBytes
@@ -32,6 +33,7 @@ func TestBacklogOfLargeWritesIsNotForwardedWhole(t *testing.T) {
 }
 
 func TestV5LargeWritesThatSkipThePrimaryCauseNoSuspicion(t *testing.T) {
+	t.Parallel()
 	const writeCount = 12
 	s := startClusterOnSlowLinks(t, 4)
 	s.options.ValuePaddingBytes = 40 << 10
@@ -47,6 +49,7 @@ func TestV5LargeWritesThatSkipThePrimaryCauseNoSuspicion(t *testing.T) {
 
 // One identity's part of a queue holds 16 MiB.
 func TestBacklogBeyondTheQueueIsSentOnce(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -26,6 +26,7 @@ func corruptGateways(s *Simulation, build func(s *Simulation) tamperFunc) {
 }
 
 func TestHostBypassesByzantineGatewaysBesideTwoByzantineReplicas(t *testing.T) {
+	t.Parallel()
 	for index, lie := range gatewayLies {
 		for _, victims := range []quorum.MemberSet{1<<7 - 1, 1 << 6} {
 			t.Run(fmt.Sprintf("%s/victims=%07b", lie.name, victims), func(t *testing.T) {
@@ -50,6 +51,7 @@ func TestHostBypassesByzantineGatewaysBesideTwoByzantineReplicas(t *testing.T) {
 
 // The failover takes 750 ms. A host that takes this stall for a queue sends one frame per round trip for 1 s more.
 func TestReadsAreOnTimeAsSoonAsAStallEnds(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions(0, 3))
 	s.adversary.lies.LiesToClients = true
 	s.scheduleEvery(time.Millisecond, func() { s.adversary.replyStrategy = forgeReplies })
@@ -66,6 +68,7 @@ func delayReplies(delay time.Duration) tamperFunc {
 }
 
 func TestHostLeavesGatewaysThatAnswerJustInTime(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	usual := measureRequests(t, s, time.Second)
 	corruptGateways(s, func(*Simulation) tamperFunc { return delayReplies(90 * time.Millisecond) })
@@ -74,6 +77,7 @@ func TestHostLeavesGatewaysThatAnswerJustInTime(t *testing.T) {
 }
 
 func TestHostLeavesGatewaysThatAreSlowFromTheStart(t *testing.T) {
+	t.Parallel()
 	for slowCount, delay := range map[int]time.Duration{1: 90 * time.Millisecond, 2: 200 * time.Millisecond} {
 		s := startLinkedCluster(t, buildGatewayOptions())
 		for _, slow := range s.gateways[:slowCount] {
@@ -86,6 +90,7 @@ func TestHostLeavesGatewaysThatAreSlowFromTheStart(t *testing.T) {
 }
 
 func TestGatewayThatPassesTheEchoAndDropsTheReplyIsLeft(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	const maxEmptyRecordBytes = 40
 	s.gateways[0].tamper = func(_ *hostConnection, packet channel.Packet, to direction) bool {
@@ -97,6 +102,7 @@ func TestGatewayThatPassesTheEchoAndDropsTheReplyIsLeft(t *testing.T) {
 }
 
 func TestGatewayThatDropsOneFragmentOfALongMessageIsLeft(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	var victims quorum.MemberSet
 	s.gateways[0].tamper = func(_ *hostConnection, packet channel.Packet, _ direction) bool {
@@ -119,6 +125,7 @@ func imitateSaturatedLink(c *hostConnection, packet channel.Packet, to direction
 }
 
 func TestGatewayThatImitatesASaturatedLinkIsLeft(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[0].tamper = imitateSaturatedLink
 	s.options.ValuePaddingBytes = 150 << 10
@@ -128,6 +135,7 @@ func TestGatewayThatImitatesASaturatedLinkIsLeft(t *testing.T) {
 
 // A replica ignores the fragments that overtake their attachment, so a gateway that only reorders packets loses some.
 func TestLongMessageLeavesAReorderingStandby(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[1].tamper = buildDelay(0, 600*time.Millisecond)
 	s.options.ValuePaddingBytes = 150 << 10
@@ -138,6 +146,7 @@ func TestLongMessageLeavesAReorderingStandby(t *testing.T) {
 
 // The only working gateway has a penalty, and answers the first probes slowly.
 func TestOneSlowProbeDoesNotDelayAFailover(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.clients[0].hasOnlySeparateGateways = true
 	s.gateways[0].tamper = dropPackets
@@ -151,6 +160,7 @@ func TestOneSlowProbeDoesNotDelayAFailover(t *testing.T) {
 
 // A hint is a message that the host does not await.
 func TestDroppedUnsolicitedMessageMakesTheNextEchoLate(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	require.NoError(t, s.RunFor(200*time.Millisecond))
 	s.gateways[0].tamper = dropPackets
@@ -195,6 +205,7 @@ func buildImpostor(s *Simulation, member int) tamperFunc {
 }
 
 func TestChannelToAnImpostorWithAStolenChannelKeyIsReplaced(t *testing.T) {
+	t.Parallel()
 	s := startLinkedCluster(t, buildGatewayOptions())
 	corruptGateways(s, func(s *Simulation) tamperFunc { return buildImpostor(s, 2) })
 	s.Kill(5)
@@ -205,6 +216,7 @@ func TestChannelToAnImpostorWithAStolenChannelKeyIsReplaced(t *testing.T) {
 }
 
 func TestGatewaysCannotFailACall(t *testing.T) {
+	t.Parallel()
 	for _, lie := range gatewayLies {
 		t.Run(lie.name, func(t *testing.T) {
 			t.Parallel()
@@ -221,6 +233,7 @@ func TestGatewaysCannotFailACall(t *testing.T) {
 }
 
 func TestCallToAStoppedMemberFailsQuickly(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.Kill(4)
 	s.addClient()
@@ -232,6 +245,7 @@ func TestCallToAStoppedMemberFailsQuickly(t *testing.T) {
 }
 
 func TestReplayedRecordsReachTheFrontEndOnce(t *testing.T) {
+	t.Parallel()
 	s := startLinkedCluster(t, buildGatewayOptions())
 	var replays []func()
 	s.gateways[0].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
@@ -255,6 +269,7 @@ func TestReplayedRecordsReachTheFrontEndOnce(t *testing.T) {
 }
 
 func TestOneGatewayReportingUnknownChannelsClosesNone(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[0].tamper = closeRoutes
 	require.Zero(t, measureRequests(t, s, 2*time.Second).recoveryTime)
@@ -263,6 +278,7 @@ func TestOneGatewayReportingUnknownChannelsClosesNone(t *testing.T) {
 }
 
 func TestBindingsAndEpochsThatAGatewayDroppedArriveAfterFailover(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[0].tamper = func(_ *hostConnection, _ channel.Packet, to direction) bool { return to == toReplica }
 	rotateKeys(t, s, 0, 1, 2, 3, 4, 5, 6)
@@ -272,6 +288,7 @@ func TestBindingsAndEpochsThatAGatewayDroppedArriveAfterFailover(t *testing.T) {
 }
 
 func TestReplayedAttachmentDoesNotMoveTheChannelBack(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	var replays []func()
 	s.gateways[1].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
@@ -292,6 +309,7 @@ func TestReplayedAttachmentDoesNotMoveTheChannelBack(t *testing.T) {
 }
 
 func TestGatewaysThatDropOnlyARevocationCannotStopIt(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions(0, 1))
 	revoked := s.companies[0].IssueFor(pki.RoleWorkload, "revoked", s.GetTime(), pkitest.LongLifetime).Identity
 	corruptGateways(s, func(*Simulation) tamperFunc {
@@ -317,6 +335,7 @@ func startClusterNearRateQuota(t *testing.T) *Simulation {
 }
 
 func TestDuplicatesAndForgeriesDoNotSpendTheHostsRateQuota(t *testing.T) {
+	t.Parallel()
 	s := startClusterNearRateQuota(t)
 	forge := buildForgery(s)
 	s.gateways[0].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
@@ -331,6 +350,7 @@ func TestDuplicatesAndForgeriesDoNotSpendTheHostsRateQuota(t *testing.T) {
 }
 
 func TestGatewaysThatDelayReadsCannotExhaustTheRateQuota(t *testing.T) {
+	t.Parallel()
 	s := startClusterNearRateQuota(t)
 	corruptGateways(s, func(*Simulation) tamperFunc { return dropPackets })
 	require.NoError(t, s.RunFor(5*time.Second))

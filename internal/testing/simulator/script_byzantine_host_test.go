@@ -35,6 +35,7 @@ func requireRevokedSession(t *testing.T, h *byzantineHost) {
 }
 
 func TestR5RevokedReaderCannotReuseFloorOfEarlierFrame(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	first := h.buildReadFrame(0, revokedSession)
@@ -52,6 +53,7 @@ func TestR5RevokedReaderCannotReuseFloorOfEarlierFrame(t *testing.T) {
 }
 
 func TestR1SessionNeedsPrivateKeyOfItsCertificate(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	answer := callMember(t, h, h.buildReadFrame(0, foreignSession), "").GetReadReply().GetAnswers()[0]
@@ -59,6 +61,7 @@ func TestR1SessionNeedsPrivateKeyOfItsCertificate(t *testing.T) {
 }
 
 func TestW1FrameNeedsDelegationOfEachSigner(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[0])
 	const violation = "W1 violated: a write without its signer's delegation"
@@ -68,6 +71,7 @@ func TestW1FrameNeedsDelegationOfEachSigner(t *testing.T) {
 
 // The delegations in a committed frame are public.
 func TestW1FrameNeedsSignatureOfItsHost(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	s.queueWrite(s.clients[0], s.buildTransaction(s.buildPut(0, nil)), nil, longDeadline)
@@ -87,6 +91,7 @@ func TestW1FrameNeedsSignatureOfItsHost(t *testing.T) {
 }
 
 func TestW1EachWriteOfFrameIsAdmitted(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, byzantineMember)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	requireRevokedSession(t, h)
@@ -104,6 +109,7 @@ func TestW1EachWriteOfFrameIsAdmitted(t *testing.T) {
 }
 
 func TestW1FrameHoldsWritesOfOneCompany(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	h.keys[revokedSession] = s.newByzantineHost(s.companies[2]).keys[ownSession]

@@ -21,6 +21,7 @@ func startClusterWithLongLog(t *testing.T, liar int) *Simulation {
 // TestLogResponseWithCommittedPrefixIsRejected covers a response whose one new block would keep a
 // frame of old blocks in memory.
 func TestLogResponseWithCommittedPrefixIsRejected(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithLongLog(t, 1)
 	s.Partition(3)
 	require.NoError(t, s.RunFor(500*time.Millisecond))
@@ -40,6 +41,7 @@ func TestLogResponseWithCommittedPrefixIsRejected(t *testing.T) {
 }
 
 func TestFloodOfSmallRequestsIsRateLimitedPerMember(t *testing.T) {
+	t.Parallel()
 	const requestCount = 8000
 	s := startClusterWithLongLog(t, 1)
 	head := s.GetCommittedBlock(s.GetCommittedSequence() - 1)

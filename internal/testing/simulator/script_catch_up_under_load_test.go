@@ -41,6 +41,7 @@ func startWithBacklogOnSlowDownlink(t *testing.T, megabits int) (s *Simulation, 
 }
 
 func TestO9LogIsFetchedWithoutProposalsOrSnapshotOnSlowDownlink(t *testing.T) {
+	t.Parallel()
 	s, _, hasCaughtUp := startWithBacklogOnSlowDownlink(t, 10)
 	forbidChunkRequests(t, s)
 	require.NoError(t, s.RunUntil(25*time.Second, hasCaughtUp))
@@ -48,6 +49,7 @@ func TestO9LogIsFetchedWithoutProposalsOrSnapshotOnSlowDownlink(t *testing.T) {
 
 // The link has no room for the proposals beside the log, or for any block to cross it twice.
 func TestReplicaCatchesUpIfDownlinkIsBelowTwiceTheWrites(t *testing.T) {
+	t.Parallel()
 	s, lagging, hasCaughtUp := startWithBacklogOnSlowDownlink(t, 7)
 	require.NoError(t, s.RunFor(40*time.Second))
 	require.Less(t, s.GetCommittedSequence()-s.GetStatus(lagging).ExecutedSequence, uint64(500))
@@ -55,6 +57,7 @@ func TestReplicaCatchesUpIfDownlinkIsBelowTwiceTheWrites(t *testing.T) {
 }
 
 func TestC2LimitedLinkFetchesSmallerOfLogAndSnapshot(t *testing.T) {
+	t.Parallel()
 	const valueCount, valueBytes = 380, 62 << 10
 	for name, testCase := range map[string]struct{ stateBytes, megabits int }{"log": {8 << 20, 75}, "snapshot": {0, 10}} {
 		t.Run(name, func(t *testing.T) {
@@ -76,6 +79,7 @@ func TestC2LimitedLinkFetchesSmallerOfLogAndSnapshot(t *testing.T) {
 
 // Peers resend their votes when they hear the replica, which can be before it has their statuses.
 func TestO9StartingReplicaRequestsNoBlockBeforeItKnowsItsLag(t *testing.T) {
+	t.Parallel()
 	s, lagging := startWithLaggingReplica(t, 100, 0)
 	_, repair := dropMessages(s, func(packet Packet) bool { return packet.To == lagging && isMessageKind(packet, "status") })
 	target, voteCount := s.GetCommittedSequence(), 0
@@ -94,6 +98,7 @@ func TestO9StartingReplicaRequestsNoBlockBeforeItKnowsItsLag(t *testing.T) {
 
 // One range of 2 MiB per request and confirmation would be slower than these writes.
 func TestC1DistantReplicaCatchesUpUnderLoad(t *testing.T) {
+	t.Parallel()
 	const roundTrip, writeInterval = 400 * time.Millisecond, 20 * time.Millisecond
 	s, lagging := startWithStoppedMember(t, 18<<20, 400)
 	s.options.ValuePaddingBytes = 32 << 10
@@ -117,6 +122,7 @@ func TestC1DistantReplicaCatchesUpUnderLoad(t *testing.T) {
 
 // The first checkpoint skips less log than it has bytes, and a later one far more.
 func TestLaterCheckpointIsComparedWithLogAgain(t *testing.T) {
+	t.Parallel()
 	s, lagging := startWithStoppedMember(t, 4<<20, 130)
 	s.options.ValuePaddingBytes = 32 << 10
 	putValues := func(count int) {
@@ -144,6 +150,7 @@ func TestLaterCheckpointIsComparedWithLogAgain(t *testing.T) {
 
 // A response takes less than its round trips, so the link does not count as the limit, although a snapshot fills it.
 func TestDistantReplicaFetchesNoSnapshotBesideSmallerLog(t *testing.T) {
+	t.Parallel()
 	s, lagging := startWithStoppedMember(t, 18<<20, 400)
 	s.options.ValuePaddingBytes = 32 << 10
 	for range 380 {
@@ -159,6 +166,7 @@ func TestDistantReplicaFetchesNoSnapshotBesideSmallerLog(t *testing.T) {
 
 // The writes take a sixth of the link. A higher maxSnapshotCount only lengthens the run.
 func TestReplicaCatchesUpIfWritesOfTransferExceedLeasedLog(t *testing.T) {
+	t.Parallel()
 	const lagging, megabits, maxSnapshotCount = 3, 10, 2
 	options := DefaultOptions(4)
 	options.NetworkLatency, options.MaxClockSkew, options.ValuePaddingBytes = 5*time.Millisecond, 30*time.Second, 400<<10

@@ -52,6 +52,7 @@ func requireRejectedBlock(t *testing.T, s *Simulation, block *operation.Block) {
 }
 
 func TestW6ChannelAuthenticatesOnlyTransactionOfAdmittedOpenSession(t *testing.T) {
+	t.Parallel()
 	for name, buildRequest := range map[string]func(t *testing.T, h *byzantineHost) *operation.Request{
 		"frame with a forged second delegation": func(_ *testing.T, h *byzantineHost) *operation.Request {
 			h.keys[ownSession] = h.simulation.newByzantineHost(h.simulation.companies[0]).keys[ownSession] // A frame is of one company.
@@ -104,6 +105,7 @@ func TestW6ChannelAuthenticatesOnlyTransactionOfAdmittedOpenSession(t *testing.T
 // The host holds what a thief takes from a process: its host key and a session's signature on that key. The
 // workload's key then gets a later certificate, which any member can show to the thief.
 func TestW6HostKeyEndsWithTheCertificateThatEndorsedIt(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, 0)
 	owner := s.companies[byzantineCompany]
 	h, first := s.newByzantineHost(owner), owner.IssueFor(pki.RoleWorkload, "victim", s.GetTime().Add(-time.Minute), time.Second)
@@ -132,6 +134,7 @@ func (s replayingSigner) Sign([]byte) []byte { return s.signature }
 
 // A LogResponse and the WAL are decoded without verifying request signatures.
 func TestW6RejectedBlockStaysRejectedAfterLogResponseAndRestart(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, 0)
 	removeFilter := s.AddFilter(func(packet Packet) bool { return packet.Message.GetStatus().GetRequestedView() == 0 })
 	block := proposeAsLiar(s, sendUnsignedWrite(t, s, foreignSession, 1, 2, 3))
@@ -158,6 +161,7 @@ func TestW6RejectedBlockStaysRejectedAfterLogResponseAndRestart(t *testing.T) {
 }
 
 func TestW6CopyWithInvalidSignatureDoesNotBlockValidRequest(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	invalid := h.buildUnsignedWrite(ownSession)
@@ -180,6 +184,7 @@ func TestW6CopyWithInvalidSignatureDoesNotBlockValidRequest(t *testing.T) {
 
 // Each rotation queues the uncommitted requests again.
 func TestW6FloodOfInvalidSignaturesAcrossEpochsRaisesNoSuspicion(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	for index := range 600 {

@@ -15,6 +15,7 @@ import (
 
 // A step of 20 minutes also makes every replica install keys whose certificates are not valid after the correction.
 func TestWritesResumeSoonAfterClockStepIsCorrected(t *testing.T) {
+	t.Parallel()
 	for _, step := range []time.Duration{5 * time.Minute, 20 * time.Minute, 24 * time.Hour, -5 * time.Minute} {
 		t.Run(fmt.Sprint(step), func(t *testing.T) {
 			s := startCluster(t, 4)
@@ -35,6 +36,7 @@ func TestWritesResumeSoonAfterClockStepIsCorrected(t *testing.T) {
 
 // Log time goes back and forth while the companies disagree, so keys expire and become valid again.
 func TestClocksThatAreCorrectedInTurnLoseNoKey(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		options := DefaultOptions(4 + 3*int(seed%2))
 		options.Seed = seed
@@ -61,6 +63,7 @@ func TestClocksThatAreCorrectedInTurnLoseNoKey(t *testing.T) {
 }
 
 func TestKeysThatAreNeverSubmittedDoNotPileUp(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	disk := s.companies[member].machine.disk
@@ -82,6 +85,7 @@ func TestKeysThatAreNeverSubmittedDoNotPileUp(t *testing.T) {
 
 // Clients refuse such a key's binding for up to 30 s after the correction.
 func TestKeyFromClockThatWasOneMinuteAheadIsReplaced(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
@@ -95,6 +99,7 @@ func TestKeyFromClockThatWasOneMinuteAheadIsReplaced(t *testing.T) {
 }
 
 func TestRotationTakesKeyThatIsValidSoonest(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	for isCorrected, timeout := range map[bool]time.Duration{true: 5 * time.Second, false: 20 * time.Second} {
 		options := DefaultOptions(4)
@@ -114,6 +119,7 @@ func TestRotationTakesKeyThatIsValidSoonest(t *testing.T) {
 
 // Log time does not go back from a lead of 35 s, so only the wall clock shows that the key is not valid yet.
 func TestKeyThatIsValidOnlyByLogTimeIsReplaced(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
@@ -129,6 +135,7 @@ func TestKeyThatIsValidOnlyByLogTimeIsReplaced(t *testing.T) {
 }
 
 func TestReplicaWhoseClockIsBehindItsIssuerRotatesOnce(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
@@ -140,6 +147,7 @@ func TestReplicaWhoseClockIsBehindItsIssuerRotatesOnce(t *testing.T) {
 }
 
 func TestK4CertificateFromBeforeClockCorrectionIsDiscarded(t *testing.T) {
+	t.Parallel()
 	const stepped = 1
 	s := startCluster(t, 4)
 	running := s.companies[stepped].machine.process
@@ -179,6 +187,7 @@ func measureWriteBehindOverdueWrite(t *testing.T, clockLead time.Duration) time.
 }
 
 func TestByzantinePrimaryStallsWritesBrieflyBesideSkewedClocks(t *testing.T) {
+	t.Parallel()
 	require.Less(t, measureWriteBehindOverdueWrite(t, 14*time.Second), time.Second)
 	latency := measureWriteBehindOverdueWrite(t, 21*time.Second)
 	require.Less(t, latency, 10*time.Second)

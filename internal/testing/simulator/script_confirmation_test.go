@@ -21,6 +21,7 @@ func buildExecutedQuery(sequence uint64) *wire.PeerMessage {
 }
 
 func TestC1OnlyBoundMembersThatNameTheBlockConfirmIt(t *testing.T) {
+	t.Parallel()
 	const lagging = 3
 	s := startCluster(t, 4)
 	var sequence uint64
@@ -46,6 +47,7 @@ func TestC1OnlyBoundMembersThatNameTheBlockConfirmIt(t *testing.T) {
 }
 
 func TestC1CommittedBlockIsConfirmedOnlyOnceExecuted(t *testing.T) {
+	t.Parallel()
 	const slow, asking = 1, 2
 	s := startCluster(t, 4)
 	s.machines[slow].diskHang.isLaneHung[node.ExecutionLane] = true
@@ -65,6 +67,7 @@ func TestC1CommittedBlockIsConfirmedOnlyOnceExecuted(t *testing.T) {
 
 // The simulator compares each confirmation with the ledger.
 func TestC1ForgedBlockYieldsNoConfirmationOfSkippedParent(t *testing.T) {
+	t.Parallel()
 	const liar, installer = 2, 3
 	s := startCluster(t, 4, liar)
 	s.Kill(installer)
@@ -93,6 +96,7 @@ func TestC1ForgedBlockYieldsNoConfirmationOfSkippedParent(t *testing.T) {
 }
 
 func TestC2SnapshotNeedsMoreThanFaultCountStatements(t *testing.T) {
+	t.Parallel()
 	const lagging = 6
 	s := startCluster(t, 7)
 	s.Kill(lagging)
@@ -116,6 +120,7 @@ func TestC2SnapshotNeedsMoreThanFaultCountStatements(t *testing.T) {
 
 // The simulator requires each stated checkpoint to be on the disk, and to be stated after the restart too.
 func TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced(t *testing.T) {
+	t.Parallel()
 	const slow = 1
 	options := DefaultOptions(4)
 	options.CheckpointIntervalBlocks = 1
@@ -138,6 +143,7 @@ func TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced(t *testing.T) {
 
 // The liar votes, but states no checkpoint.
 func TestC2CertifiedCheckpointStaysStatedBesideManyLaterOnes(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.Liars, options.CheckpointIntervalBlocks = []int{2}, 1
 	s := startClusterWithOptions(t, options)
@@ -159,6 +165,7 @@ func TestC2CertifiedCheckpointStaysStatedBesideManyLaterOnes(t *testing.T) {
 }
 
 func TestC4RestartedReplicaServesOnlyOnceItHasCaughtUp(t *testing.T) {
+	t.Parallel()
 	const restarted = 3
 	s := startCluster(t, 4)
 	s.Kill(restarted)
@@ -178,6 +185,7 @@ func TestC4RestartedReplicaServesOnlyOnceItHasCaughtUp(t *testing.T) {
 
 // The other members' answers stand in for those of a cluster from which the lagging one has forked.
 func TestC9ContradictedBlockIsForkOnlyUnderSupersededList(t *testing.T) {
+	t.Parallel()
 	const lagging = 5
 	s := startCluster(t, 7)
 	contradictLastBlock := func() error {
@@ -200,6 +208,7 @@ func TestC9ContradictedBlockIsForkOnlyUnderSupersededList(t *testing.T) {
 }
 
 func TestR7ReadIsHeldUntilMemberListHasCommittedBlock(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 5)
 	_, allowCommits := dropMessages(s, func(packet Packet) bool {
 		return packet.Message.GetCommit().GetBallot().GetEpoch() > 0

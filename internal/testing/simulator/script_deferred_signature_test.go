@@ -43,6 +43,7 @@ func proposeAsLiar(s *Simulation, request *operation.Request) *operation.Block {
 }
 
 func TestW6InvalidSignatureRaisesNoSuspicion(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	sendUnsignedWrite(t, s, ownSession, 0, 1, 2, 3)
 	require.Zero(t, s.GetStatus(1).QueuedRequestCount, "W6 violated")
@@ -54,6 +55,7 @@ func TestW6InvalidSignatureRaisesNoSuspicion(t *testing.T) {
 }
 
 func TestW6NewPrimaryProposesNoInvalidSignature(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	request := sendUnsignedWrite(t, s, ownSession, 1)
 	require.Zero(t, s.GetStatus(1).QueuedRequestCount, "W6 violated")
@@ -66,6 +68,7 @@ func TestW6NewPrimaryProposesNoInvalidSignature(t *testing.T) {
 }
 
 func TestW6SessionDoesNotStandInForSignature(t *testing.T) {
+	t.Parallel()
 	for _, session := range []int{ownSession, foreignSession} {
 		s := startCluster(t, 4, 0)
 		block := proposeAsLiar(s, sendUnsignedWrite(t, s, session, 1, 2, 3))

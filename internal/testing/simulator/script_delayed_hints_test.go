@@ -17,6 +17,7 @@ import (
 
 // The host sends no request. Two members send no hint, and it needs those of f+1.
 func TestIdleHostLeavesGatewaysThatDelayOnlyHints(t *testing.T) {
+	t.Parallel()
 	hints := &wire.Hints{Subscriptions: []uint32{1}, Sequences: []uint64{0x1122334455667788}}
 	for index, victims := range []quorum.MemberSet{0b1111111, 0b1110000, 0b0010110} {
 		t.Run(fmt.Sprintf("victims=%07b", victims), func(t *testing.T) {

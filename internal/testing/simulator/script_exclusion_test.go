@@ -11,6 +11,7 @@ import (
 )
 
 func TestK3SuspendedMemberGetsNoRequestOrdered(t *testing.T) {
+	t.Parallel()
 	const suspended = 3
 	s := startCluster(t, 4, suspended)
 	waitForCode(t, s, s.sendSuspend(suspended, false, false)[0], wire.Code_CODE_APPROVAL_PENDING)
@@ -34,6 +35,7 @@ func TestK3SuspendedMemberGetsNoRequestOrdered(t *testing.T) {
 }
 
 func TestK3LapseReportsOfExcludedMembersCauseFewRenewals(t *testing.T) {
+	t.Parallel()
 	const liar = 4
 	for name, testCase := range map[string]struct {
 		exclude              func(s *Simulation)
@@ -62,6 +64,7 @@ func TestK3LapseReportsOfExcludedMembersCauseFewRenewals(t *testing.T) {
 
 // The replica replays the log through an epoch that suspends two of the four members that can confirm it.
 func TestK3LiftedSuspensionsDoNotStopCatchUp(t *testing.T) {
+	t.Parallel()
 	const lagging = 6
 	options := DefaultOptions(7)
 	options.CheckpointIntervalBlocks = 1 << 30

@@ -21,6 +21,7 @@ func startWithExpiringValue(t *testing.T, lifetime time.Duration) *Simulation {
 }
 
 func TestO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		s := startWithExpiringValue(t, 4*time.Second)
 		_, deliverCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
@@ -48,6 +49,7 @@ func TestO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T) {
 }
 
 func TestO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T) {
+	t.Parallel()
 	s := startWithExpiringValue(t, 4*time.Second)
 	for member := range 4 {
 		if member != s.GetPrimary() {
@@ -61,6 +63,7 @@ func TestO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T) {
 }
 
 func TestO8SlowDisksBlockNoReadOfExpiringValue(t *testing.T) {
+	t.Parallel()
 	const lifetime = 40 * time.Second
 	s := startWithExpiringValue(t, lifetime)
 	for member := range 4 {

@@ -80,6 +80,7 @@ func buildCurrentAnswer(t *testing.T, s *Simulation, host *client) *wire.FrameAn
 }
 
 func TestR3ResultMustMatchDigestOfQuorum(t *testing.T) {
+	t.Parallel()
 	const firstSource = 0
 	s := startCluster(t, 4, firstSource)
 	host, forgedCount := connectNewClient(t, s), 0
@@ -99,6 +100,7 @@ func TestR3ResultMustMatchDigestOfQuorum(t *testing.T) {
 
 // One member misses a write. Together with the Byzantine one, which answers twice, that is q-1 stale answers.
 func TestR3OneAnswerFewerThanQuorumDecidesNothing(t *testing.T) {
+	t.Parallel()
 	const laggingMember = 2
 	s := startCluster(t, 4, byzantineMember)
 	host := connectNewClient(t, s)
@@ -120,6 +122,7 @@ func TestR3OneAnswerFewerThanQuorumDecidesNothing(t *testing.T) {
 }
 
 func TestG2GatewayCannotChangeAnswers(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	host := connectNewClient(t, s)
 	stale := buildCurrentAnswer(t, s, host)

@@ -10,6 +10,7 @@ import (
 // Members 0 and 3 execute the first block, and member 2 hears of that. Without member 0, f+1 members confirm only
 // sequence number 0, so member 2 must fetch the block as the tip of the next view.
 func TestReplicaFetchesFirstBlockThatIsNoLongerConfirmed(t *testing.T) {
+	t.Parallel()
 	s := New(DefaultOptions(4))
 	_, heal := dropMessages(s, func(packet Packet) bool {
 		isStatus := isMessageKind(packet, "status")

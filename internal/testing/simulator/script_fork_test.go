@@ -14,6 +14,7 @@ import (
 
 // The lagging member learns a list of six voters, whose f is 1, while the cluster has seven again.
 func TestC9LiarsCannotReportForkUnderSmallerList(t *testing.T) {
+	t.Parallel()
 	const lagging, returning = 5, 6
 	s := startCluster(t, 7)
 	s.Kill(lagging)
@@ -44,6 +45,7 @@ func TestC9LiarsCannotReportForkUnderSmallerList(t *testing.T) {
 
 // The liar sends one more block of a locked chain whenever the lagging member asks another member for it.
 func TestO7MemberThatWasNotAskedIsNotAskedNext(t *testing.T) {
+	t.Parallel()
 	const liar, lagging = 2, 3
 	s := startCluster(t, 4, liar)
 	requireSavedPut(t, s, 0)
@@ -120,11 +122,13 @@ func canLiarsSelectCheckpoint(t *testing.T, returning ...int) (isRequested bool)
 }
 
 func TestC2LiarsSelectNoCheckpointUnderSmallerList(t *testing.T) {
+	t.Parallel()
 	require.False(t, canLiarsSelectCheckpoint(t, 6))
 	require.False(t, canLiarsSelectCheckpoint(t, 6, 5))
 }
 
 func TestC2LiarsSelectNoCheckpointUnderListOfFour(t *testing.T) {
+	t.Parallel()
 	isRequested := canLiarsSelectCheckpoint(t, 6, 5, 4)
 	knownbugtest.ExpectFailure(t, "a forged checkpoint", func(t require.TestingT) {
 		require.False(t, isRequested, "the replica requested a forged checkpoint")
@@ -133,6 +137,7 @@ func TestC2LiarsSelectNoCheckpointUnderListOfFour(t *testing.T) {
 
 // Three liars stand in for correct members whose state differs from member 0's.
 func TestC9ContradictedCheckpointIsForkOnlyIfAllWhoContradictItStateLaterList(t *testing.T) {
+	t.Parallel()
 	for laterListCount, expected := range []error{
 		node.ErrStateDiverged, node.ErrStateDiverged, node.ErrStateDiverged, node.ErrForked,
 	} {
@@ -197,6 +202,7 @@ func TestFourOfSixVotersServeIfTwoLagFarBehind(t *testing.T) {
 
 // The lagging member needs three of its six voters, of which two are removed and a third has stopped.
 func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
+	t.Parallel()
 	putAfterRemovals := func(hasCurrentTrustFile bool) *Write {
 		const lagging = 1
 		s := startCluster(t, 6)
@@ -228,6 +234,7 @@ func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
 
 // Two members are ahead, which keeps the lagging ones from voting (C4), but a fetched block needs three (C1).
 func TestTwoLaggingReplicasOfSixCatchUpBesideTwoStoppedVoters(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 6)
 	s.Kill(2)
 	s.Kill(3)

@@ -9,6 +9,7 @@ import (
 
 // Each new host asks a random member for the results, so some of them ask a liar.
 func TestR5FutureFloorsDelayNoReadUntilItsFrameExpires(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(7)
 	options.Liars = []int{1, 2}
 	s := startClusterWithOptions(t, options)

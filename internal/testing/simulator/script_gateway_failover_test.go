@@ -100,6 +100,7 @@ func countForwardedRequests(t *testing.T, s *Simulation, target *gatewayMachine)
 }
 
 func TestKilledGatewayMakesNoRequestLate(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender := s.clients[0]
 	s.scheduleAfter(510*time.Millisecond, func() { s.killGateway(s.gateways[0]) })
@@ -116,6 +117,7 @@ func TestKilledGatewayMakesNoRequestLate(t *testing.T) {
 }
 
 func TestPausedGatewayCostsOneTimeout(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[0].running.pause()
 	require.Less(t, measureRequests(t, s, 3*time.Second).recoveryTime, 600*time.Millisecond)
@@ -123,6 +125,7 @@ func TestPausedGatewayCostsOneTimeout(t *testing.T) {
 }
 
 func TestHostWithoutSeparateGatewaysSurvivesItsReplica(t *testing.T) {
+	t.Parallel()
 	for _, fail := range []func(*Simulation, int){(*Simulation).Kill, (*Simulation).Crash} {
 		options := buildGatewayOptions()
 		options.Gateways.SeparateCount = 0
@@ -134,6 +137,7 @@ func TestHostWithoutSeparateGatewaysSurvivesItsReplica(t *testing.T) {
 }
 
 func TestHostKeepsServiceWhileItsCompanyIsSilent(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[0].running.pause()
 	s.gateways[1].running.pause()
@@ -147,6 +151,7 @@ func TestHostKeepsServiceWhileItsCompanyIsSilent(t *testing.T) {
 }
 
 func TestLostSiteCausesNoFailover(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.Crash(4)
 	s.Crash(5)
@@ -156,6 +161,7 @@ func TestLostSiteCausesNoFailover(t *testing.T) {
 }
 
 func TestReplicaRestartsWhileOneGatewayIsSilent(t *testing.T) {
+	t.Parallel()
 	for silent := range 2 {
 		s := startGatewayCluster(t, buildGatewayOptions())
 		s.gateways[silent].running.pause()
@@ -169,6 +175,7 @@ func TestReplicaRestartsWhileOneGatewayIsSilent(t *testing.T) {
 }
 
 func TestThreeMembersDownAndBack(t *testing.T) {
+	t.Parallel()
 	for _, fail := range []func(*Simulation, int){(*Simulation).Kill, (*Simulation).Crash} {
 		const outageSeconds = 20
 		s := startGatewayCluster(t, buildGatewayOptions())
@@ -191,6 +198,7 @@ func TestThreeMembersDownAndBack(t *testing.T) {
 }
 
 func TestIdleHostHasNoTimer(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.Crash(5)
 	s.Kill(6)
@@ -202,6 +210,7 @@ func TestIdleHostHasNoTimer(t *testing.T) {
 }
 
 func TestSlowHostLinkCausesNoFailoverLoop(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 1<<20 - 100
 	for _, kilobits := range []int{500, 2000, 20_000} {
 		t.Run(fmt.Sprint(kilobits), func(t *testing.T) {
@@ -240,6 +249,7 @@ func startHostsBehindSlowSiteLink(t *testing.T, hostCount int) (*Simulation, *sh
 }
 
 func TestNewHostReadsBesideSaturatedSiteLink(t *testing.T) {
+	t.Parallel()
 	const hostCount, writesPerHost = 20, 4
 	s, _ := startHostsBehindSlowSiteLink(t, hostCount)
 	s.options.ValuePaddingBytes = 15_000
@@ -259,6 +269,7 @@ func TestNewHostReadsBesideSaturatedSiteLink(t *testing.T) {
 }
 
 func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
+	t.Parallel()
 	const hostCount, valueBytes = 20, 60_000
 	s, uplink := startHostsBehindSlowSiteLink(t, hostCount)
 	s.options.ValuePaddingBytes, uplink.sentBytes = valueBytes, 0
@@ -274,6 +285,7 @@ func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
 }
 
 func TestPausesOfHostAndReplicasCauseFewFailovers(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender := s.clients[0]
 	s.scheduleEvery(1230*time.Millisecond, func() { s.scheduleAfter(s.random.drawDuration(0, time.Second), s.pauseClient(sender)) })
@@ -304,6 +316,7 @@ func countAttachmentsBesideEquallySlowGateways(t *testing.T, seed uint64) uint64
 }
 
 func TestEquallySlowGatewaysCauseFewFailovers(t *testing.T) {
+	t.Parallel()
 	countAttachmentsBesideEquallySlowGateways(t, 0)
 }
 
@@ -320,6 +333,7 @@ func TestEquallySlowGatewaysMoveEachChannelAtMostTwice(t *testing.T) {
 
 // TestFailedPrimaryStallsWritesBriefly meets this limit with a separate gateway.
 func TestPausedPrimaryStallsHostsOfItsEmbeddedGatewayBriefly(t *testing.T) {
+	t.Parallel()
 	options := buildLocalOptions()
 	options.Gateways.SeparateCount = 0
 	s := startClusterWithOptions(t, options)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestHostUsesItsGatewayAgainOnceThatReachesARestartedMember(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(4) {
 		options := buildGatewayOptions()
 		options.Seed, options.Gateways = seed, GatewayOptions{}
@@ -24,6 +25,7 @@ func TestHostUsesItsGatewayAgainOnceThatReachesARestartedMember(t *testing.T) {
 
 // The host's handshakes hang in the second gateway, until their timeout of 10 s.
 func TestHandshakesReturnToARestartedGateway(t *testing.T) {
+	t.Parallel()
 	s := startLinkedCluster(t, buildGatewayOptions())
 	s.clients[0].hasOnlySeparateGateways = true
 	s.gateways[1].tamper = dropPackets

@@ -18,6 +18,7 @@ func tamperWithAllGateways(s *Simulation, tamper tamperFunc) {
 
 // Until its first reply, a host cannot tell an overload from gateways that drop every packet, so it dials f+1 others.
 func TestShortOverloadLeavesNoConnectionOrHandshake(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender := s.clients[0]
 	sender.router.dialCount = 0
@@ -36,6 +37,7 @@ func TestShortOverloadLeavesNoConnectionOrHandshake(t *testing.T) {
 }
 
 func TestHostWithOneGatewayKeepsItsSlowChannels(t *testing.T) {
+	t.Parallel()
 	options := buildGatewayOptions()
 	options.Gateways.SeparateCount = 1
 	s := startGatewayCluster(t, options)
@@ -48,6 +50,7 @@ func TestHostWithOneGatewayKeepsItsSlowChannels(t *testing.T) {
 }
 
 func TestOnlyGatewayThatLosesPacketDelaysReadBriefly(t *testing.T) {
+	t.Parallel()
 	options := buildGatewayOptions()
 	options.Gateways.SeparateCount = 1
 	s := startGatewayCluster(t, options)
@@ -61,6 +64,7 @@ func TestOnlyGatewayThatLosesPacketDelaysReadBriefly(t *testing.T) {
 
 // A host cannot tell an overload from Byzantine gateways, so it must search. Its load stays bounded meanwhile.
 func TestLastingOverloadCausesBoundedRepairs(t *testing.T) {
+	t.Parallel()
 	const measuredSeconds = 20
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender := s.clients[0]
@@ -133,6 +137,7 @@ func measureRecovery(t *testing.T, queue *requestQueue, extraHostCount, loadPerc
 }
 
 func TestOverloadEndsAfterItsCause(t *testing.T) {
+	t.Parallel()
 	runForBothFleetSizes(t, func(t *testing.T, extraHostCount int) {
 		require.Less(t, measureRecovery(t, &requestQueue{}, extraHostCount, 30, 10*time.Second), 10*time.Second)
 	})
@@ -148,12 +153,14 @@ func runForBothFleetSizes(t *testing.T, test func(t *testing.T, extraHostCount i
 }
 
 func TestOverloadOfBusyServersEndsWithinSeconds(t *testing.T) {
+	t.Parallel()
 	runForBothFleetSizes(t, func(t *testing.T, extraHostCount int) {
 		require.Less(t, measureRecovery(t, &requestQueue{}, extraHostCount, 60, 2*time.Second), 5*time.Second)
 	})
 }
 
 func TestOverloadThatDelaysPingsEndsWithinSeconds(t *testing.T) {
+	t.Parallel()
 	runForBothFleetSizes(t, func(t *testing.T, extraHostCount int) {
 		queue := &requestQueue{holdsPings: true}
 		require.Less(t, measureRecovery(t, queue, extraHostCount, 60, 10*time.Second), 10*time.Second)
@@ -162,6 +169,7 @@ func TestOverloadThatDelaysPingsEndsWithinSeconds(t *testing.T) {
 
 // A replica refuses handshakes until it has its certificate.
 func TestRefusedHandshakesDoNotDelayTheNextOne(t *testing.T) {
+	t.Parallel()
 	s := startLinkedCluster(t, buildGatewayOptions())
 	tamperWithAllGateways(s, closeRoutes)
 	write := s.Put(0)

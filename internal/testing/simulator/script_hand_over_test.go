@@ -11,6 +11,7 @@ import (
 // A quorum of the new list has executed the promotion. If it went on, the liar and the two members
 // that missed the commit would still be a quorum of the old list, and would answer with old values.
 func TestM2QuorumOfNewListAloneSavesNoWrite(t *testing.T) {
+	t.Parallel()
 	const liar, lagging, replaced, added = 1, 2, 3, 4
 	options := DefaultOptions(4)
 	options.Liars, options.SpareCount = []int{liar}, 1

@@ -33,6 +33,7 @@ func waitForIdleCheckpointLanes(t *testing.T, s *Simulation) {
 }
 
 func TestReplicaThatCannotVoteIsStalled(t *testing.T) {
+	t.Parallel()
 	for name, injectFault := range map[string]func(s *Simulation){
 		"WAL":         func(s *Simulation) { s.SetDiskLatency(3, time.Hour) },
 		"unheard":     func(s *Simulation) { s.blockLinks(func(from, _ *machine) bool { return from.member == 3 }) },
@@ -52,6 +53,7 @@ func TestReplicaThatCannotVoteIsStalled(t *testing.T) {
 }
 
 func TestC6ReadsContinueWhenCheckpointsHangAtDifferentBlocks(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	waitForIdleCheckpointLanes(t, s)
 	hangCheckpoints(s, 2, 3)
@@ -70,6 +72,7 @@ func TestC6ReadsContinueWhenCheckpointsHangAtDifferentBlocks(t *testing.T) {
 
 // A replica whose checkpoints hang prepares no block, but still locks those that a quorum has prepared.
 func TestO5LockFollowsItsBlockInTheWAL(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	waitForIdleCheckpointLanes(t, s)

@@ -18,6 +18,7 @@ func startIdleCluster(t *testing.T) *Simulation {
 }
 
 func TestIdleClusterSendsFewMessages(t *testing.T) {
+	t.Parallel()
 	s, counts := startIdleCluster(t), map[string]int{}
 	observeMessages(s, func(packet Packet) {
 		if packet.From == 1 && packet.To == 2 {
@@ -30,6 +31,7 @@ func TestIdleClusterSendsFewMessages(t *testing.T) {
 }
 
 func TestIdleClusterReplacesFailedPrimaryWithOneViewChange(t *testing.T) {
+	t.Parallel()
 	for _, fail := range []func(*Simulation, int){(*Simulation).Kill, (*Simulation).Crash} {
 		s := startIdleCluster(t)
 		fail(s, 0)
@@ -42,6 +44,7 @@ func TestIdleClusterReplacesFailedPrimaryWithOneViewChange(t *testing.T) {
 }
 
 func TestIdlePrimaryProposesWhenTimerIsDue(t *testing.T) {
+	t.Parallel()
 	s := startIdleCluster(t)
 	s.Put(0)
 	require.NoError(t, s.RunFor(370*time.Millisecond))

@@ -19,6 +19,7 @@ func wrapProposal(vote *wire.Vote, block *operation.Block) *wire.PeerMessage {
 // The primary signs a ballot of the current epoch for a block whose header names the previous one, and
 // delivers the body under an unsigned ballot that matches the header.
 func TestBlockOfPreviousEpochIsNotCommitted(t *testing.T) {
+	t.Parallel()
 	const primary, memberCount = 0, 7
 	for _, revision := range []rules.Revision{rules.Current, rules.Revision0} {
 		s := startCluster(t, memberCount, primary)
@@ -43,6 +44,7 @@ func TestBlockOfPreviousEpochIsNotCommitted(t *testing.T) {
 
 // The liars know nothing of any particular defect: they change fields by reflection.
 func TestVariedProposalsStopNoCorrectReplica(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(250) {
 		options := DefaultOptions(4)
 		options.Seed, options.Liars = seed, []int{0}
@@ -68,6 +70,7 @@ func appendSyncedRecords(s *Simulation, member int, records ...*wire.Record) {
 // The test writes the log that replicas with the original rules leave when they stop at a block of the
 // previous epoch: a barrier, that block, and its child. Some replicas hold only their lock, or nothing.
 func TestClusterThatHaltedAtBlockOfPreviousEpochResumes(t *testing.T) {
+	t.Parallel()
 	for _, decidedCount := range []int{0, 1, 6} {
 		t.Run(fmt.Sprint("decided_count=", decidedCount), func(t *testing.T) {
 			s := New(DefaultOptions(7))
@@ -118,6 +121,7 @@ func TestClusterThatHaltedAtBlockOfPreviousEpochResumes(t *testing.T) {
 
 // Under rules revision 1, correct backups could lock a request with an invalid signature. Member 6 has to fetch it.
 func TestW6LockedBlockWithInvalidSignatureSurvivesUpgradeAndCatchUp(t *testing.T) {
+	t.Parallel()
 	for _, lockedCount := range []int{1, 5} {
 		s := New(DefaultOptions(7))
 		dropMessages(s, func(Packet) bool { return true })

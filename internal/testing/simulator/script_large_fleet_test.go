@@ -39,6 +39,7 @@ func getProbeCount(sender *client) uint64     { return sender.router.GetStatisti
 func getHandshakeCount(sender *client) uint64 { return sender.host.GetStatistics().HandshakeCount }
 
 func TestSlowMemberCausesNoSearchInALargeFleet(t *testing.T) {
+	t.Parallel()
 	s := startLargeFleet(t, 1)
 	dialCount, probeCount := sumOverHosts(s, getDialCount), sumOverHosts(s, getProbeCount)
 	tamperWithAllGateways(s, restrictToMembers(1<<3, buildDelay(200*time.Millisecond, 200*time.Millisecond)))
@@ -48,6 +49,7 @@ func TestSlowMemberCausesNoSearchInALargeFleet(t *testing.T) {
 }
 
 func TestFewHostsOfALargeFleetDialDuringAShortOverload(t *testing.T) {
+	t.Parallel()
 	const hostCount = 20
 	s := startLargeFleet(t, hostCount)
 	dialCount := sumOverHosts(s, getDialCount)
@@ -59,6 +61,7 @@ func TestFewHostsOfALargeFleetDialDuringAShortOverload(t *testing.T) {
 }
 
 func TestLargeFleetReturnsToARestartedMemberGradually(t *testing.T) {
+	t.Parallel()
 	const readerCount = 10
 	s := startLargeFleet(t, 1+readerCount)
 	handshakeCount := sumOverHosts(s, getHandshakeCount)
@@ -71,6 +74,7 @@ func TestLargeFleetReturnsToARestartedMemberGradually(t *testing.T) {
 }
 
 func TestHostOfALargeFleetReopensANeededChannelAtOnce(t *testing.T) {
+	t.Parallel()
 	for _, fail := range []func(*Simulation, int){(*Simulation).Kill, (*Simulation).Crash} {
 		s := startLargeFleet(t, 1)
 		s.Kill(3)
@@ -83,6 +87,7 @@ func TestHostOfALargeFleetReopensANeededChannelAtOnce(t *testing.T) {
 }
 
 func TestHostOfALargeFleetLeavesAPausedGatewayAtOnce(t *testing.T) {
+	t.Parallel()
 	s := startLargeFleet(t, 1)
 	s.gateways[0].running.pause()
 	require.Less(t, measureRequests(t, s, 3*time.Second).recoveryTime, 700*time.Millisecond)
@@ -90,6 +95,7 @@ func TestHostOfALargeFleetLeavesAPausedGatewayAtOnce(t *testing.T) {
 
 // The host needs up to three steps of its search, each of up to 5 s. After 15 s it may try a penalized gateway again.
 func TestHostOfALargeFleetBypassesByzantineGateways(t *testing.T) {
+	t.Parallel()
 	for _, lie := range gatewayLies {
 		t.Run(lie.name, func(t *testing.T) {
 			t.Parallel()
@@ -103,6 +109,7 @@ func TestHostOfALargeFleetBypassesByzantineGateways(t *testing.T) {
 }
 
 func TestDistantWriteGetsOneRecordFromEachMember(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	require.NoError(t, s.RunFor(500*time.Millisecond))
 	recordCount := 0
@@ -118,6 +125,7 @@ func TestDistantWriteGetsOneRecordFromEachMember(t *testing.T) {
 }
 
 func TestChangingKeyIsReadOnTimeWhenANearMemberPauses(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.scheduleEvery(5*time.Millisecond, func() { s.Put(0) })
 	require.NoError(t, s.RunFor(time.Second))
@@ -128,6 +136,7 @@ func TestChangingKeyIsReadOnTimeWhenANearMemberPauses(t *testing.T) {
 
 // Each slow channel is probed through each gateway. At a small fleet's rate, that would sustain the overload.
 func TestHostOfALargeFleetProbesRarelyDuringAnOverload(t *testing.T) {
+	t.Parallel()
 	s := startLargeFleet(t, 2)
 	tamperWithAllGateways(s, buildDelay(300*time.Millisecond, 300*time.Millisecond))
 	require.NoError(t, s.RunFor(30*time.Second))
@@ -141,6 +150,7 @@ func TestHostOfALargeFleetProbesRarelyDuringAnOverload(t *testing.T) {
 }
 
 func TestHostOfALargeFleetLeavesAGatewayThatPausesAfterAnOverload(t *testing.T) {
+	t.Parallel()
 	s := startLargeFleet(t, 1)
 	s.scheduleEvery(100*time.Millisecond, func() { s.Get(0) })
 	tamperWithAllGateways(s, buildDelay(300*time.Millisecond, 300*time.Millisecond))
@@ -154,6 +164,7 @@ func TestHostOfALargeFleetLeavesAGatewayThatPausesAfterAnOverload(t *testing.T) 
 
 // The standby has had several probes without a reply by the time that it works again.
 func TestHostOfALargeFleetSoonUsesARepairedGateway(t *testing.T) {
+	t.Parallel()
 	s := startLargeFleet(t, 1)
 	s.clients[0].hasOnlySeparateGateways = true
 	tamperWithAllGateways(s, restrictToMembers(1<<7-1, func(_ *hostConnection, packet channel.Packet, _ direction) bool {

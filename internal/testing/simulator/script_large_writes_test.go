@@ -12,6 +12,7 @@ import (
 
 // The writes exceed their companies' quotas, and reach each replica in another order.
 func TestWritesBeyondQuotaAreCompletedWithoutResends(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.ValuePaddingBytes, options.LaneLatencies[node.ExecutionLane] = 1000<<10, 20*time.Millisecond
 	s := startClusterWithOptions(t, options)

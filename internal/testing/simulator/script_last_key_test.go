@@ -28,6 +28,7 @@ func blockInstallation(s *Simulation, member int) (allow func()) {
 }
 
 func TestM7RevokingEveryKeyDoesNotHaltCluster(t *testing.T) {
+	t.Parallel()
 	for _, restartsAll := range []bool{false, true} {
 		s := startCluster(t, 7)
 		genesisKeys := s.GetEpochs()[0].Keys
@@ -69,6 +70,7 @@ func TestM7RevokingEveryKeyDoesNotHaltCluster(t *testing.T) {
 // The revokers are the primary and its successor, and their connections stay open. checkCertificate and checkReceipt
 // fail the run if a revoked key counts after its barrier.
 func TestM7PrimariesThatAlsoRevokeEveryInterimKeyAndFallSilentHaltNobody(t *testing.T) {
+	t.Parallel()
 	const memberCount = 7
 	s := startCluster(t, memberCount, 0, 1)
 	var allowInstallations []func()
@@ -97,6 +99,7 @@ func TestM7PrimariesThatAlsoRevokeEveryInterimKeyAndFallSilentHaltNobody(t *test
 }
 
 func TestM7InterimKeyCompletesQuorumsAndRevokedKeysDoNot(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	blockInstallation(s, member)
@@ -140,6 +143,7 @@ func TestM7InterimKeyCompletesQuorumsAndRevokedKeysDoNot(t *testing.T) {
 }
 
 func TestM7PrimaryKeepsItsViewWhenItsLastKeyIsRevoked(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.SetIssuerDown(0, true)
 	keys := s.GetEpochs()[0].Keys[0]
@@ -152,6 +156,7 @@ func TestM7PrimaryKeepsItsViewWhenItsLastKeyIsRevoked(t *testing.T) {
 }
 
 func TestM7RecoveringReplicaObtainsNoInterimKey(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	allowInstallation := blockInstallation(s, member)
@@ -169,6 +174,7 @@ func TestM7RecoveringReplicaObtainsNoInterimKey(t *testing.T) {
 }
 
 func TestC3ForgottenVoteUnderInterimKeyIsDetected(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	allowInstallation := blockInstallation(s, member)
@@ -189,6 +195,7 @@ func TestC3ForgottenVoteUnderInterimKeyIsDetected(t *testing.T) {
 
 // Neither the issuer nor a peer shows the rollback, and the snapshot skips every epoch with a key in force.
 func TestC3DiskOlderThanRevokedKeysIsDetected(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	rollBack, issuerPosition := s.SaveDisk(member), s.companies[member].issuerPosition

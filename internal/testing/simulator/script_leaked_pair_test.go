@@ -22,6 +22,7 @@ func copyDiskKeys(s *Simulation, member int) (isLeaked func(publicKey []byte) bo
 }
 
 func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	allowInstallation := blockInstallation(s, member)
@@ -63,6 +64,7 @@ func installLeakedPair(t *testing.T, s *Simulation, member int) (isLeaked func(p
 }
 
 func TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	keys := s.ledger.getLatestEpoch().Keys[member]
@@ -75,6 +77,7 @@ func TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce(t *testing.T) {
 }
 
 func TestPairThatIsInstalledAfterRevocationIsReplacedAfterRestart(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	isLeaked := installLeakedPair(t, s, member)

@@ -50,6 +50,7 @@ func restartAndCatchUp(t *testing.T, s *Simulation, member int) {
 }
 
 func TestO7AbsentMemberCatchesUpFromSpilledLog(t *testing.T) {
+	t.Parallel()
 	s, lagging := startWithSpilledLog(t)
 	restartAndCatchUp(t, s, lagging)
 	require.Empty(t, s.GetNotices(node.NoticeSnapshotInstalled))
@@ -58,6 +59,7 @@ func TestO7AbsentMemberCatchesUpFromSpilledLog(t *testing.T) {
 }
 
 func TestO7SpilledLogIsReleased(t *testing.T) {
+	t.Parallel()
 	for name, endLease := range map[string]func(t *testing.T, s *Simulation){
 		"larger than the state": func(t *testing.T, s *Simulation) { saveValues(t, s, 600) },
 		"expired":               func(t *testing.T, s *Simulation) { require.NoError(t, s.RunFor(15*time.Minute)) },
@@ -91,6 +93,7 @@ func TestO7SpilledLogIsReleased(t *testing.T) {
 
 // The links, the written bytes and the retained log are a fiftieth of those of workloads/consortium.json.
 func TestC8SiteCatchesUpAfterFiveMinutesWithoutLateWrites(t *testing.T) {
+	t.Parallel()
 	const writeInterval, writeDeadline = 200 * time.Millisecond, 300 * time.Millisecond
 	options := DefaultOptions(7)
 	options.Sites, options.NetworkLatency, options.MaxClockSkew = BuildConsortiumSites(1), 100*time.Microsecond, 30*time.Second

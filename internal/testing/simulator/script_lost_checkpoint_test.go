@@ -14,6 +14,7 @@ import (
 )
 
 func TestLostCheckpointRaisesAlarmEvenIfWALReplacesIt(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCheckpoint(t, fastScrub)
 	for member := range 2 {
 		s.Kill(member)
@@ -30,6 +31,7 @@ func TestLostCheckpointRaisesAlarmEvenIfWALReplacesIt(t *testing.T) {
 
 // A peer's request for that sequence number would be served from the first of two checkpoints, which is damaged.
 func TestReplacementReleasesDamagedCheckpointWithSameSequence(t *testing.T) {
+	t.Parallel()
 	s, runDuringReplacement := prepareReplacement(t, 4)
 	requireSavedPut(t, s, 1)
 	sequence := s.GetStatus(4).CheckpointSequence
@@ -45,6 +47,7 @@ func TestReplacementReleasesDamagedCheckpointWithSameSequence(t *testing.T) {
 
 // The WAL remembers only the last checkpoints, but has every block. The statement checker fails this test.
 func TestC2ReplayedCheckpointIsStatedDurably(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.CheckpointIntervalBlocks, options.Limits.SegmentBytes = 1, 1<<20
 	s := startClusterWithOptions(t, options)

@@ -22,6 +22,7 @@ func waitForVoters(t *testing.T, s *Simulation, expected ...int) {
 }
 
 func TestMemberListShrinksGrowsAndReplaces(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(5)
 	options.SpareCount = 2
 	s := startClusterWithOptions(t, options)
@@ -42,6 +43,7 @@ func TestMemberListShrinksGrowsAndReplaces(t *testing.T) {
 }
 
 func TestRemovedMemberGetsNoLaterBlock(t *testing.T) {
+	t.Parallel()
 	const removed = 4
 	s := startCluster(t, 5)
 	s.RemoveMember(removed)
@@ -56,6 +58,7 @@ func TestRemovedMemberGetsNoLaterBlock(t *testing.T) {
 }
 
 func TestNewViewWithViewChangeOfRemovedMemberIsRejected(t *testing.T) {
+	t.Parallel()
 	const liar, victim, removed = 1, 2, 4
 	s := startCluster(t, 5, liar)
 	removedSigner := s.GetSigner(s.GetEpochs()[0].GetActiveKey(removed))
@@ -87,6 +90,7 @@ func TestNewViewWithViewChangeOfRemovedMemberIsRejected(t *testing.T) {
 }
 
 func TestBlockOfFormerMemberListIsNotCommitted(t *testing.T) {
+	t.Parallel()
 	const victim, liar, removed = 1, 0, 4
 	s := startCluster(t, 5, liar)
 	s.RemoveMember(removed)
@@ -114,6 +118,7 @@ func TestBlockOfFormerMemberListIsNotCommitted(t *testing.T) {
 }
 
 func TestViewChangeAfterSignerOfLastCommitIsRemoved(t *testing.T) {
+	t.Parallel()
 	const lagging, removed = 3, 4
 	s := startCluster(t, 5)
 	s.Partition(lagging) // So every certificate needs the signature of the member that is being removed.
@@ -139,6 +144,7 @@ func TestViewChangeAfterSignerOfLastCommitIsRemoved(t *testing.T) {
 // The removed members' logs end at three different blocks, and only two members of the lagging replica's
 // list have anything later. So f+1 of that list confirm no checkpoint that still exists.
 func TestReplicaThatMissedRemovalsAdoptsTheLatestList(t *testing.T) {
+	t.Parallel()
 	const lagging, crashed = 3, 2
 	options := DefaultOptions(7)
 	options.Limits.RetainedLogBytes = 1
@@ -158,6 +164,7 @@ func TestReplicaThatMissedRemovalsAdoptsTheLatestList(t *testing.T) {
 }
 
 func TestReplicaIgnoresMemberListThatOnlyFaultCountMembersState(t *testing.T) {
+	t.Parallel()
 	const lagging = 3
 	s := startCluster(t, 7, 0, 1)
 	dropMessages(s, func(packet Packet) bool { return packet.To == lagging && packet.From > 1 })
@@ -175,6 +182,7 @@ func TestReplicaIgnoresMemberListThatOnlyFaultCountMembersState(t *testing.T) {
 }
 
 func TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain(t *testing.T) {
+	t.Parallel()
 	const returning = 4
 	for name, testCase := range map[string]struct {
 		replacedMembers   []int
@@ -209,6 +217,7 @@ func TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain(t *testi
 
 // The cluster keeps its quorum, so only the host's view of it prevents the read.
 func TestR7HostThatReachesOnlyFaultCountMembersKeepsItsList(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7)
 	s.RemoveMember(6)
 	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })

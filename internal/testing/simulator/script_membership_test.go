@@ -14,6 +14,7 @@ import (
 )
 
 func TestMalformedMembershipCommandsAreOrderedWithoutEffect(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	buildSuspend := func(member uint32) *wire.MembershipCommand {
 		return &wire.MembershipCommand{Kind: &wire.MembershipCommand_Suspend{Suspend: &wire.Suspend{Member: member}}}
@@ -41,6 +42,7 @@ func TestMalformedMembershipCommandsAreOrderedWithoutEffect(t *testing.T) {
 }
 
 func TestRotationAndRevocationWhileFaultCountReplicasAreDown(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7)
 	s.Crash(0)
 	s.Crash(6)
@@ -62,6 +64,7 @@ func TestRotationAndRevocationWhileFaultCountReplicasAreDown(t *testing.T) {
 }
 
 func TestRotationViewChangeAndSnapshotTransferAtOnce(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7)
 	s.Crash(6)
 	require.NoError(t, s.RunFor(6*time.Second))
@@ -83,6 +86,7 @@ func TestRotationViewChangeAndSnapshotTransferAtOnce(t *testing.T) {
 }
 
 func TestM2ReadsAndKeyErasureWaitForHandOver(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	server, oldKey := s.companies[3].machine.process, s.GetEpochs()[0].GetActiveKey(3)
 	hasOldKey := func() bool { return hasKeyOnDisk(s, 3, oldKey) }
@@ -104,6 +108,7 @@ func TestM2ReadsAndKeyErasureWaitForHandOver(t *testing.T) {
 }
 
 func TestM4RotationNeitherDeposesNorRestoresPrimary(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	for expectedView := range uint64(2) {
 		for range 3 {
@@ -122,6 +127,7 @@ func TestM4RotationNeitherDeposesNorRestoresPrimary(t *testing.T) {
 // TestEclipsedReplicaRejectsCertificateOfRetiredKeys gives a replica that missed three rotations a
 // forged block with a certificate that is valid in its epoch: two liars and three retired keys.
 func TestEclipsedReplicaRejectsCertificateOfRetiredKeys(t *testing.T) {
+	t.Parallel()
 	const victim = 4
 	options := DefaultOptions(7)
 	options.Liars, options.Limits = []int{5, 6}, node.DefaultLimits()
@@ -157,6 +163,7 @@ func TestEclipsedReplicaRejectsCertificateOfRetiredKeys(t *testing.T) {
 }
 
 func TestK2KeyThatTheCAShortenedIsNotRotatedAtOnce(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.companies[1].authorityNotAfter = s.GetTime().Add(10 * time.Minute)
 	rotateKeys(t, s, 1)
@@ -165,6 +172,7 @@ func TestK2KeyThatTheCAShortenedIsNotRotatedAtOnce(t *testing.T) {
 }
 
 func TestM10RevokedCertificateOfActiveKeyCausesRotation(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.revokeCertificate(s.companies[1], s.companies[1].ActiveKey.Identity)
 	waitForNewKeys(t, s, 1)

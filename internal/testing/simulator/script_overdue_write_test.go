@@ -23,6 +23,7 @@ func startOverduePut(t *testing.T, s *Simulation, isDropped func(packet Packet) 
 }
 
 func TestW7ReadWaitsForOverdueWriteThatCanStillCommit(t *testing.T) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
 		s := startCluster(t, 4)
 		startOverduePut(t, s, func(packet Packet) bool { return isMessageKind(packet, "prepare") && packet.To != 0 })
@@ -47,6 +48,7 @@ func TestW7ReadWaitsForOverdueWriteThatCanStillCommit(t *testing.T) {
 
 // Only two correct members and a liar hold the block, so a quorum answers. Their PREPAREs later vouch for its time (O8).
 func TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T) {
+	t.Parallel()
 	const liar = 2
 	s := startCluster(t, 7, liar)
 	var heldPackets []Packet
@@ -68,6 +70,7 @@ func TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T) {
 }
 
 func TestW7AbandonedBranchHoldsNoReadAfterRepair(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(7)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestV5OverloadedPrimaryIsNotSuspected(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.Seed = 1
 	options.ValuePaddingBytes, options.LaneLatencies[node.ExecutionLane] = 250<<10, 60*time.Millisecond
@@ -58,6 +59,7 @@ func transferLargeWrites(t *testing.T, transferTimePerMiB, writeInterval time.Du
 }
 
 func TestO1LaggingCheckpointsSlowLargeWritesWithoutStoppingThem(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.ValuePaddingBytes, options.LaneLatencies[node.CheckpointLane] = 250<<10, 5*time.Second
 	s := startClusterWithOptions(t, options)
@@ -81,6 +83,7 @@ func TestO1LaggingCheckpointsSlowLargeWritesWithoutStoppingThem(t *testing.T) {
 
 // Only the primary's checkpoints lag. Every company writes 4 MiB, and company 0 does so in requests of putCount puts.
 func TestV5ThrottlingPrimaryIsNotSuspectedForLargeRequests(t *testing.T) {
+	t.Parallel()
 	for _, putCount := range []int{4, 8} {
 		options := buildLocalOptions()
 		options.ValuePaddingBytes, options.CheckpointIntervalBlocks = 250<<10, 100
@@ -103,12 +106,14 @@ func TestV5ThrottlingPrimaryIsNotSuspectedForLargeRequests(t *testing.T) {
 }
 
 func TestV4AllowsTimeToTransferFullBlocks(t *testing.T) {
+	t.Parallel()
 	require.Empty(t, transferLargeWrites(t, 250*time.Millisecond, 5*time.Millisecond).GetNotices(node.NoticePrimarySuspected))
 }
 
 // Simultaneous writes reach the replicas in different orders, so a backup may time the last one in the pipeline.
 // At 4 MiB/s that exceeds the bound of V5, which may cost a view change but no write.
 func TestV5AllowsTimeToTransferWholePipeline(t *testing.T) {
+	t.Parallel()
 	require.Empty(t, transferLargeWrites(t, 170*time.Millisecond, 0).GetNotices(node.NoticePrimarySuspected))
 	transferLargeWrites(t, 250*time.Millisecond, 0)
 }
@@ -132,6 +137,7 @@ func countMessagesOfWrites(t *testing.T, options Options, proposalDelay time.Dur
 }
 
 func TestV5SaturatedBackupWaitsLongerForPrimary(t *testing.T) {
+	t.Parallel()
 	for _, isSaturated := range []bool{false, true} {
 		options := buildLocalOptions()
 		options.IsSaturated = isSaturated
@@ -141,6 +147,7 @@ func TestV5SaturatedBackupWaitsLongerForPrimary(t *testing.T) {
 }
 
 func TestPrimaryWithOneCoreProposesFewerBlocks(t *testing.T) {
+	t.Parallel()
 	options := buildLocalOptions()
 	defaultCount, _ := countMessagesOfWrites(t, options, 0)
 	options.CoreCount = 1

@@ -11,6 +11,7 @@ import (
 
 // A backup that no longer holds a command does not time it, so a Byzantine primary could censor it (V5).
 func TestM8PeerCannotCancelCommandOfAnother(t *testing.T) {
+	t.Parallel()
 	const backup, rotated, liar = 1, 2, 3
 	for name, isReplicaCommand := range map[string]bool{"operator": false, "replica": true} {
 		t.Run(name, func(t *testing.T) {

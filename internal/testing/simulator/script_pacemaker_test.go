@@ -14,6 +14,7 @@ import (
 
 // The liars report every member as unreachable, and two correct members do not hear member 1. That is one report too few.
 func TestV1LiarsCannotHaveCorrectPrimarySkipped(t *testing.T) {
+	t.Parallel()
 	liars := []int{0, 3}
 	s := startClusterWithOptions(t, buildLocalOptions(liars...))
 	rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.UnreachableMembers, status.RequestedView = math.MaxUint64, 3 })
@@ -28,6 +29,7 @@ func TestV1LiarsCannotHaveCorrectPrimarySkipped(t *testing.T) {
 
 // Views 0 and 3 time out and views 1 and 2 are skipped. Three failed views would quadruple the timeout.
 func TestV1SkippedViewsDoNotIncreaseTimeout(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithOptions(t, buildLocalOptions())
 	s.Pause(1)
 	s.Pause(2)
@@ -56,6 +58,7 @@ func startWithImitatedSlowLink(t *testing.T) *Simulation {
 }
 
 func TestO9ImitatedSlowLinkDelaysWriteOnlyAsLongAsItsBytesNeed(t *testing.T) {
+	t.Parallel()
 	for valueBytes, limit := range map[int]time.Duration{620: 1500 * time.Millisecond, 128 << 10: 3500 * time.Millisecond} {
 		s := startWithImitatedSlowLink(t)
 		s.options.ValuePaddingBytes = valueBytes
@@ -66,6 +69,7 @@ func TestO9ImitatedSlowLinkDelaysWriteOnlyAsLongAsItsBytesNeed(t *testing.T) {
 }
 
 func TestO9LargeRequestsBuyLiarNoTimeAgainstSmallOne(t *testing.T) {
+	t.Parallel()
 	s := startWithImitatedSlowLink(t)
 	s.options.ValuePaddingBytes = 1000 << 10
 	s.PutFromIdleClient(0)
@@ -80,6 +84,7 @@ func TestO9LargeRequestsBuyLiarNoTimeAgainstSmallOne(t *testing.T) {
 
 // The backups cannot tell this primary from one that imitates a slow link, so it may be replaced.
 func TestO9LargeWriteThatOnlyPrimaryHoldsIsSavedOnSlowLinks(t *testing.T) {
+	t.Parallel()
 	s := startClusterOnSlowLinks(t, 7)
 	writer := startDirectWriter(t, s)
 	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 10*bytesPerMegabit, 1000<<10

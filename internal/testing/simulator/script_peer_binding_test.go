@@ -25,6 +25,7 @@ func bindThief(t *testing.T, s *Simulation, member, receiver int, binding *membe
 }
 
 func TestK3PeerBindingAndItsStatementsEnd(t *testing.T) {
+	t.Parallel()
 	const receiver, stolen = 1, 6
 	for _, cause := range []string{"expiry", "revocation", "retirement", "revocation in a snapshot"} {
 		t.Run(cause, func(t *testing.T) {
@@ -59,6 +60,7 @@ func TestK3PeerBindingAndItsStatementsEnd(t *testing.T) {
 }
 
 func TestK3PeerCannotBindAsAnotherMember(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	bindThief(t, s, 3, 1, s.machines[2].process.binding)
 	require.Nil(t, s.GetStatus(1).Peers[3].Status, "K3 violated: member 2 speaks for member 3")

@@ -25,6 +25,7 @@ func requireDeposedUnderV5(t *testing.T, s *Simulation) {
 }
 
 func TestV5CensoringPrimaryIsDeposed(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, 0)
 	s.BlockClients(0)
 	dropMessages(s, func(packet Packet) bool { return packet.To == 0 && isMessageKind(packet, "forward") })
@@ -34,6 +35,7 @@ func TestV5CensoringPrimaryIsDeposed(t *testing.T) {
 }
 
 func TestV5SlowPrimaryIsDeposed(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, 0)
 	s.BlockClients(0)
 	// The primary proposes every request, each time shortly before the timeout.
@@ -51,6 +53,7 @@ func TestV5SlowPrimaryIsDeposed(t *testing.T) {
 }
 
 func TestV5ClientThatSkipsPrimaryCausesNoSuspicion(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.BlockClients(0)
 	forwardCount := 0
@@ -64,6 +67,7 @@ func TestV5ClientThatSkipsPrimaryCausesNoSuspicion(t *testing.T) {
 }
 
 func TestPrimaryLeavesOutCorrectReplicasWhileLiarsIgnoreClients(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7, 0, 1)
 	s.BlockClients(0, 1)
 	droppedCount, _ := dropMessages(s, func(packet Packet) bool {
@@ -81,6 +85,7 @@ func TestPrimaryLeavesOutCorrectReplicasWhileLiarsIgnoreClients(t *testing.T) {
 }
 
 func TestExecutedWriteThatIsOrderedAgainHasNoEffect(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, 3)
 	write := requireSavedPut(t, s, 0)
 	orderAgain := func() {
@@ -109,6 +114,7 @@ func TestExecutedWriteThatIsOrderedAgainHasNoEffect(t *testing.T) {
 }
 
 func TestPartitionWithoutQuorumCommitsNothing(t *testing.T) {
+	t.Parallel()
 	for _, memberCount := range []int{4, 6, 7} {
 		s := New(DefaultOptions(memberCount))
 		// The primary's side has q-1 members.
@@ -124,6 +130,7 @@ func TestPartitionWithoutQuorumCommitsNothing(t *testing.T) {
 }
 
 func TestO2NoSecondPrepareAfterCommitMovesAnchorOffLosingBranch(t *testing.T) {
+	t.Parallel()
 	const primary, victim, losingBlockCount = 0, 2, 4
 	s := startCluster(t, 4, primary)
 	head := s.GetCommittedBlock(s.GetStatus(victim).CommittedSequence)

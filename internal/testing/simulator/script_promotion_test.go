@@ -20,6 +20,7 @@ func startClusterWithSpare(t *testing.T, voterCount int) *Simulation {
 }
 
 func TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct{ added, replaced int }{"addition": {6, -1}, "replacement": {7, 6}} {
 		t.Run(name, func(t *testing.T) {
 			s := startClusterWithSpare(t, testCase.added)
@@ -57,6 +58,7 @@ func addCandidates(t *testing.T, voterCount, spareCount int, replacedMembers ...
 }
 
 func TestM9CandidatesTogetherLeaveFirstListNoQuorum(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		voterCount               int
 		replaced, order, stopped []int
@@ -113,6 +115,7 @@ func TestM9LaterCandidateWaitsBesideOneThatWaits(t *testing.T) {
 }
 
 func TestM9FaultyMembersCannotBlockTheirOwnReplacement(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithSpare(t, 7)
 	s.Kill(5)
 	s.Kill(6)
@@ -137,6 +140,7 @@ func putAfterMissedPromotion(t *testing.T, s *Simulation, added, replaced int) *
 }
 
 func TestM2LargerListStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithSpare(t, 6)
 	write := putAfterMissedPromotion(t, s, 6, -1)
 	require.Nil(t, write.recordedResult, "M2 violated: the new list saved a write while the previous one had a quorum")
@@ -146,6 +150,7 @@ func TestM2LargerListStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
 }
 
 func TestReplacementStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
+	t.Parallel()
 	write := putAfterMissedPromotion(t, startClusterWithSpare(t, 7), 7, 6)
 	knownbugtest.ExpectFailure(t, `the new list saved a write`, func(t require.TestingT) {
 		require.Nil(t, write.recordedResult, "the new list saved a write while the previous one had a quorum")
@@ -153,6 +158,7 @@ func TestReplacementStartsOnlyOncePreviousListHasNoQuorum(t *testing.T) {
 }
 
 func TestReplacementCompletesBesideFaultCountStoppedVoters(t *testing.T) {
+	t.Parallel()
 	const stopped, replaced, added = 2, 3, 4
 	s := startClusterWithSpare(t, 4)
 	s.Kill(stopped)
@@ -166,6 +172,7 @@ func TestReplacementCompletesBesideFaultCountStoppedVoters(t *testing.T) {
 
 // Members 4 and 5 stop after the client's check of a removal's last approval. Each hand-over counts one ended voter.
 func TestRemovalAndPendingReplacementLeaveFirstListNoQuorum(t *testing.T) {
+	t.Parallel()
 	const removed, replaced, added = 7, 8, 9
 	s := startClusterWithSpare(t, 9)
 	lagging := []int{4, 5}

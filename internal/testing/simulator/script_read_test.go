@@ -17,6 +17,7 @@ func startCopyingLaggingReplica(t *testing.T, s *Simulation) {
 }
 
 func TestStaleMinorityCannotAnswerRead(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7, 6)
 	_, reconnect := dropMessages(s, func(packet Packet) bool { return packet.To == 4 || packet.To == 5 })
 	// Member 6 signs the receipt and then answers like the two that missed the write.
@@ -47,6 +48,7 @@ func TestStaleMinorityCannotAnswerRead(t *testing.T) {
 // replica that missed the creation, a liar, and the only replica that has executed the deletion. If it
 // accepted that, a later read from the other replicas would bring the key back.
 func TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion(t *testing.T) {
+	t.Parallel()
 	const deletingMember, laggingMember, liar = 1, 2, 3
 	options := DefaultOptions(4)
 	options.Liars = []int{liar}
@@ -85,6 +87,7 @@ func TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion(t *testing.T) {
 
 // A stall has raised the host's timeout to its limit, and with it the lifetime of a frame.
 func TestReadThatAwaitsLiarAsksFailedMemberAgain(t *testing.T) {
+	t.Parallel()
 	const liar, resetMember = 3, 2
 	options := DefaultOptions(4)
 	options.Liars = []int{liar}

@@ -41,6 +41,7 @@ func measureHotKeyReads(t *testing.T, s *Simulation, writer *directWriter, readC
 }
 
 func TestR5KeyThatChangesInEveryBlockIsReadInOneRoundTrip(t *testing.T) {
+	t.Parallel()
 	for name, killedMembers := range map[string][]int{"all_sites": nil, "site_1_lost": {2, 3}} {
 		t.Run(name, func(t *testing.T) {
 			runAtEachHostSite(t, func(t *testing.T, hostSite int) {

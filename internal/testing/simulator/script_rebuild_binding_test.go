@@ -41,6 +41,7 @@ func prepareRebuild(
 }
 
 func TestRebuildingReplicaRefusesRevokedBinding(t *testing.T) {
+	t.Parallel()
 	const rebuildingMember, otherMember, revokedMember = 1, 2, 3
 	s := startClusterWithCheckpoint(t, fastScrub)
 	revoked := s.machines[revokedMember].process.binding
@@ -91,14 +92,17 @@ func acceptsNewerRevokedAuthority(t *testing.T, startsEpoch, hasEarlierReleasesW
 }
 
 func TestRebuildingReplicaRefusesBindingUnderNewerRevokedAuthority(t *testing.T) {
+	t.Parallel()
 	require.False(t, acceptsNewerRevokedAuthority(t, true, false))
 }
 
 func TestRebuildingReplicaRefusesAuthorityRevokedInItsLastEpoch(t *testing.T) {
+	t.Parallel()
 	require.False(t, acceptsNewerRevokedAuthority(t, false, false))
 }
 
 func TestRebuildingReplicaRefusesRevokedAuthorityBesideEarlierReleasesWAL(t *testing.T) {
+	t.Parallel()
 	isAccepted := acceptsNewerRevokedAuthority(t, true, true)
 	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isAccepted) })
 }

@@ -33,6 +33,7 @@ func countVotes(s *Simulation, member int) *int {
 // TestWipedReplicaDoesNotVoteWithItsOldKeys erases the log and the state but not the key files, which
 // is the case in which a replica is able to contradict its forgotten votes.
 func TestWipedReplicaDoesNotVoteWithItsOldKeys(t *testing.T) {
+	t.Parallel()
 	s := New(DefaultOptions(4))
 	restoreEmptyDisk := s.SaveDisk(0)
 	requireSavedPut(t, s, 0)
@@ -56,6 +57,7 @@ func TestWipedReplicaDoesNotVoteWithItsOldKeys(t *testing.T) {
 }
 
 func TestC3RollbackThatIssuerMissesIsShownByPeers(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	rollBack, issuerPosition := s.SaveDisk(3), s.companies[3].issuerPosition
 	s.BlockClients(2) // The receipt needs member 3, which sends its votes before its reply.
@@ -71,6 +73,7 @@ func TestC3RollbackThatIssuerMissesIsShownByPeers(t *testing.T) {
 }
 
 func TestC3PeerCannotStopReplicaWithIntactDisk(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, 2)
 	var lastVote *wire.Vote
 	observeMessages(s, func(packet Packet) {
@@ -100,6 +103,7 @@ func TestC3PeerCannotStopReplicaWithIntactDisk(t *testing.T) {
 }
 
 func TestO6ReplicaStopsOnlyIfMoreThanFaultCountContradictIt(t *testing.T) {
+	t.Parallel()
 	// Two liars of four stand in for correct members whose state differs from member 0's.
 	s := startCluster(t, 4, 2, 3)
 	alteredCount := 0
@@ -120,6 +124,7 @@ func TestO6ReplicaStopsOnlyIfMoreThanFaultCountContradictIt(t *testing.T) {
 }
 
 func TestHugeSequenceClaimIsHarmlessAndRetractable(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, 3)
 	s.Crash(2)
 	requireSavedPut(t, s, 0)
@@ -144,6 +149,7 @@ func TestHugeSequenceClaimIsHarmlessAndRetractable(t *testing.T) {
 }
 
 func TestAlteredSnapshotPartIsRejectedAndFetchedElsewhere(t *testing.T) {
+	t.Parallel()
 	for name, alter := range map[string]func(response *wire.SnapshotResponse, manifest []byte) (isAltered bool){
 		"manifest": func(response *wire.SnapshotResponse, _ []byte) bool {
 			response.Data[len(response.Data)-1] ^= 1
@@ -191,6 +197,7 @@ func TestAlteredSnapshotPartIsRejectedAndFetchedElsewhere(t *testing.T) {
 
 // The issuer has missed the last reports, and the peers have restarted since they saw the votes.
 func TestRollbackThatNoRunningProcessWitnessedIsDetected(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	rollBack, issuerPosition := s.SaveDisk(3), s.companies[3].issuerPosition
 	s.BlockClients(2)

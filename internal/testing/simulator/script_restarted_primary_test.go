@@ -12,6 +12,7 @@ import (
 
 // Backups that have restarted too never saw the primary's connection close.
 func TestV4RestartedPrimaryIsSuspectedWithoutTimeout(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	for member := range 4 {
 		s.Kill(member)
@@ -30,6 +31,7 @@ func TestV4RestartedPrimaryIsSuspectedWithoutTimeout(t *testing.T) {
 
 // The backups hold a prepared block, so the cluster counts as busy, and have never heard the primary since their start.
 func TestV4PrimaryThatStaysDownAfterRestartOfAllIsSuspected(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(7)
 	options.NetworkLatency = 150 * time.Millisecond
 	s := startClusterWithOptions(t, options)
@@ -54,6 +56,7 @@ func TestV4PrimaryThatStaysDownAfterRestartOfAllIsSuspected(t *testing.T) {
 
 // W7 needs every correct member whose PREPARE is in a lock to find that block after a restart.
 func TestW7BackupsPrepareNoBlockThatThePrimaryCanLose(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	require.NoError(t, s.RunFor(20*time.Millisecond))

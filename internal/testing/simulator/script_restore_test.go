@@ -26,6 +26,7 @@ func restoreWithAbsentMember(t *testing.T) (restored *Simulation, absentMember i
 
 // Two empty disks meet C4 at sequence 0. No later epoch satisfies the claim of a key that is requested there (W3).
 func TestC5AbsentMemberInstallsKeysAfterSynchronizingBeforeTheFirstSnapshot(t *testing.T) {
+	t.Parallel()
 	s, absentMember := restoreWithAbsentMember(t)
 	_, allowSnapshots := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "snapshot_response") })
 	s.Kill(absentMember)
@@ -43,6 +44,7 @@ func TestC5AbsentMemberInstallsKeysAfterSynchronizingBeforeTheFirstSnapshot(t *t
 
 // The issuer of a restored cluster has no position yet, so only the first snapshot shows that the directory is wrong.
 func TestC5EmptyDirectoryAfterRestoreDoesNotOutdateTheRightDisk(t *testing.T) {
+	t.Parallel()
 	s, absentMember := restoreWithAbsentMember(t)
 	approver := (absentMember + 1) % 4
 	_, allowSnapshots := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "snapshot_response") })
@@ -58,6 +60,7 @@ func TestC5EmptyDirectoryAfterRestoreDoesNotOutdateTheRightDisk(t *testing.T) {
 
 // The absent member has no key, so the command would wait for the right disk, which lacks the requested keys.
 func TestC5WrongDirectoryAfterRestoreRequestsNoKeysWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	s, absentMember := restoreWithAbsentMember(t)
 	approver, commandCount := (absentMember+1)%4, 0
 	dropMessages(s, func(packet Packet) bool {
@@ -78,6 +81,7 @@ func TestC5WrongDirectoryAfterRestoreRequestsNoKeysWithoutQuorum(t *testing.T) {
 // The command of a wrong directory outlasts that directory if no quorum can order it. The right disk then votes for
 // keys that it lacks.
 func TestC5EmptyDirectoryAfterRestoreCompletesNoVotingQuorum(t *testing.T) {
+	t.Parallel()
 	s, absentMember := restoreWithAbsentMember(t)
 	require.NoError(t, s.waitForConfirmations())
 	require.NoError(t, s.Converge())

@@ -28,6 +28,7 @@ func startBesideLiarsThatStateSlowDisk(t *testing.T, first int, optionChanges ..
 }
 
 func TestLiarsThatStateSlowDisksDoNotProlongOutage(t *testing.T) {
+	t.Parallel()
 	for name, startOutage := range map[string]func(s *Simulation, member int) (repair func()){
 		"pause": (*Simulation).Pause,
 		"restart": func(s *Simulation, member int) func() {
@@ -58,6 +59,7 @@ func TestLiarsThatStateSlowDisksDoNotProlongOutage(t *testing.T) {
 }
 
 func TestLiarsDoNotProlongOutageOfHungDisk(t *testing.T) {
+	t.Parallel()
 	for first := range 7 {
 		s, member := startBesideLiarsThatStateSlowDisk(t, first), (first+4)%7
 		process := s.companies[member].machine.process
@@ -71,6 +73,7 @@ func TestLiarsDoNotProlongOutageOfHungDisk(t *testing.T) {
 }
 
 func TestLiarsDoNotProlongOutageOfHungCheckpoints(t *testing.T) {
+	t.Parallel()
 	const firstLiar, member = 1, 5
 	s := startBesideLiarsThatStateSlowDisk(t, firstLiar, func(options *Options) { options.CheckpointIntervalBlocks = 4 })
 	process := s.companies[member].machine.process
@@ -87,6 +90,7 @@ func TestLiarsDoNotProlongOutageOfHungCheckpoints(t *testing.T) {
 
 // The liars state fast disks and never vote, so the quorum needs two slow disks and a longer timeout.
 func TestLiarsThatLeaveAndReturnDoNotKeepTimeoutShort(t *testing.T) {
+	t.Parallel()
 	liars := []int{5, 6}
 	s := startClusterWithOptions(t, buildLocalOptions(liars...))
 	rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.IsSynchronized = s.now/(300*time.Millisecond)%2 == 0 })
@@ -99,6 +103,7 @@ func TestLiarsThatLeaveAndReturnDoNotKeepTimeoutShort(t *testing.T) {
 
 // The timeout must grow for the two slow disks, which takes seven views. Each false return would repeat that.
 func TestEndOfSlowSyncIsNoReturn(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithOptions(t, buildLocalOptions(5, 6))
 	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
 	s.SetDiskLatency(3, 1500*time.Millisecond)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestO3ProposalWithEarlierRulesIsNotCommitted(t *testing.T) {
+	t.Parallel()
 	requireOnlyRulesInForce(t, false)
 	requireOnlyRulesInForce(t, true)
 }

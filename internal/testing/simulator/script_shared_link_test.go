@@ -37,6 +37,7 @@ func putThroughSlowBackup(
 
 // Beside a gateway's copy and the statuses, the block gets less than MinTransferRate, and takes longer than MaxTimeout.
 func TestO9FetchOnSharedLinkReplacesNoPrimary(t *testing.T) {
+	t.Parallel()
 	s, receivedBytes := putThroughSlowBackup(t, 110<<10, 0)
 	require.Zero(t, s.GetStatus(1).View)
 	require.Less(t, receivedBytes, sharedLinkValueBytes*3/2)
@@ -44,6 +45,7 @@ func TestO9FetchOnSharedLinkReplacesNoPrimary(t *testing.T) {
 
 // The link's queue delays each response beyond the next request.
 func TestO9LateResponseEndsFurtherFetches(t *testing.T) {
+	t.Parallel()
 	s, receivedBytes := putThroughSlowBackup(t, 400<<10, 250*time.Millisecond)
 	require.Zero(t, s.GetStatus(1).View)
 	require.Less(t, receivedBytes, sharedLinkValueBytes*5/2)
@@ -51,12 +53,14 @@ func TestO9LateResponseEndsFurtherFetches(t *testing.T) {
 
 // Without the proposal, the backup asks the member whose PREPARE names the block.
 func TestO9FetchFromAnotherBackupReplacesNoPrimary(t *testing.T) {
+	t.Parallel()
 	s, _ := putThroughSlowBackup(t, 400<<10, 0, "proposal")
 	require.Zero(t, s.GetStatus(1).View)
 }
 
 // Two copies need over 10 s, so the backup asks for a third.
 func TestO9LateResponseAtMinimumRateReplacesNoPrimary(t *testing.T) {
+	t.Parallel()
 	s, _ := putThroughSlowBackup(t, 130<<10, 250*time.Millisecond)
 	knownbugtest.ExpectFailure(t, `^Should be zero, but was [12]$`, func(t require.TestingT) {
 		require.Zero(t, s.GetStatus(1).View)
@@ -65,6 +69,7 @@ func TestO9LateResponseAtMinimumRateReplacesNoPrimary(t *testing.T) {
 
 // A large message that took long to verify counts as a transfer for up to a second after its arrival.
 func TestO10EarlierTransferDelaysNoFetchOfCompactBlock(t *testing.T) {
+	t.Parallel()
 	const skipped = 4
 	options := buildLocalOptions(5, 6)
 	options.MaxClockSkew, options.ValuePaddingBytes = 30*time.Second, 4<<10

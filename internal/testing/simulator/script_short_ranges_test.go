@@ -12,6 +12,7 @@ import (
 
 // A range ends with its epoch, so a log of short epochs shows only a small part of the link's rate.
 func TestC8DelayedStatusesDoNotStallCatchUpOverShortEpochs(t *testing.T) {
+	t.Parallel()
 	const lagging, epochCount = 3, 30
 	options := DefaultOptions(4)
 	options.NetworkLatency, options.CheckpointIntervalBlocks = 25*time.Millisecond, 10_000
@@ -39,6 +40,7 @@ func delayStatusEchoes(s *Simulation, lagging int) {
 
 // The link has no limit, and the statuses are delayed before the replica has measured any delivery rate.
 func TestC8DelayedStatusesDoNotStallCatchUpOverLargeBlocks(t *testing.T) {
+	t.Parallel()
 	const lagging, blockCount = 3, 30
 	options := DefaultOptions(4)
 	options.NetworkLatency, options.ValuePaddingBytes = 25*time.Millisecond, 150<<10

@@ -30,6 +30,7 @@ func buildReplicaDelay(delay time.Duration) tamperFunc {
 }
 
 func TestHostReplacesSilentConnections(t *testing.T) {
+	t.Parallel()
 	for name, tamper := range map[string]tamperFunc{
 		"current gateways":   nil,
 		"gateways of v0.4.0": func(_ *hostConnection, packet channel.Packet, _ direction) bool { return !isPing(packet) },
@@ -50,6 +51,7 @@ func TestHostReplacesSilentConnections(t *testing.T) {
 }
 
 func TestHostOutlastsLostRouteWithRequestsInFlight(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	sender := s.clients[0]
 	measureRequests(t, s, 2*time.Second)
@@ -63,6 +65,7 @@ func TestHostOutlastsLostRouteWithRequestsInFlight(t *testing.T) {
 }
 
 func TestHostResumesAfterSecondLossOfConnectionState(t *testing.T) {
+	t.Parallel()
 	options := buildGatewayOptions()
 	options.Gateways.SeparateCount = 1
 	s := startGatewayCluster(t, options)
@@ -81,6 +84,7 @@ func TestHostResumesAfterSecondLossOfConnectionState(t *testing.T) {
 }
 
 func TestSlowReplicasCloseNoConnection(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	tamperWithAllGateways(s, buildReplicaDelay(time.Minute))
 	s.Get(0)
@@ -92,6 +96,7 @@ func TestSlowReplicasCloseNoConnection(t *testing.T) {
 
 // The host's handshakes hang in the second gateway, so its dials of the members do not end.
 func TestReconnectingGatewayGetsOneHandshakePerSecond(t *testing.T) {
+	t.Parallel()
 	s := startLinkedCluster(t, buildGatewayOptions())
 	s.clients[0].hasOnlySeparateGateways = true
 	s.gateways[1].tamper = buildReplicaDelay(time.Minute)

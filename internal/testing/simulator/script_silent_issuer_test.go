@@ -10,6 +10,7 @@ import (
 )
 
 func TestC3ReplicaWithSilentIssuerServesUnderNewKeys(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
@@ -24,6 +25,7 @@ func TestC3ReplicaWithSilentIssuerServesUnderNewKeys(t *testing.T) {
 
 // No quorum can order new keys, so only the issuers can end these recoveries.
 func TestC3LateIssuersConfirmIntactDisks(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	var repairs []func()
@@ -44,6 +46,7 @@ func TestC3LateIssuersConfirmIntactDisks(t *testing.T) {
 
 // The old disk passes the issuer's position with the records that it appends while it waits.
 func TestC3LateIssuerDetectsOldDisk(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	for _, isRestarted := range []bool{false, true} {
 		s := startCluster(t, 4)
@@ -74,6 +77,7 @@ func TestC3LateIssuerDetectsOldDisk(t *testing.T) {
 
 // The issuers were rolled back too, so only the peers can show that the disk is old.
 func TestC3PeersShowRollbackWhileIssuerIsSilent(t *testing.T) {
+	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
 	rollBack, issuerPosition := s.SaveDisk(member), s.companies[member].issuerPosition

@@ -42,6 +42,7 @@ func runAtEachHostSite(t *testing.T, run func(t *testing.T, hostSite int)) {
 
 // The values are large, so that the queues grow as fast as with 3,000 writes a second.
 func TestV4LossOfPrimarySiteCostsOneTimeout(t *testing.T) {
+	t.Parallel()
 	runAtEachHostSite(t, func(t *testing.T, hostSite int) {
 		s, writer := startClusterOnSites(t, hostSite)
 		s.options.ValuePaddingBytes = 20 << 10
@@ -56,6 +57,7 @@ func TestV4LossOfPrimarySiteCostsOneTimeout(t *testing.T) {
 }
 
 func TestV4TwoPrimariesThatOnlySendStatusesAreReplaced(t *testing.T) {
+	t.Parallel()
 	runAtEachHostSite(t, func(t *testing.T, hostSite int) {
 		liars := []int{0, 1}
 		s, writer := startClusterOnSites(t, hostSite, liars...)
@@ -72,6 +74,7 @@ func TestV4TwoPrimariesThatOnlySendStatusesAreReplaced(t *testing.T) {
 
 // The hosts are at the primary's site, where backups see the least delay. Each start time gives another schedule.
 func TestV5PrimaryWithSlowDiskIsReplacedWithinSecond(t *testing.T) {
+	t.Parallel()
 	for startIndex := range 12 {
 		s, writer := startClusterOnSites(t, 0)
 		s.Kill(5)
@@ -84,6 +87,7 @@ func TestV5PrimaryWithSlowDiskIsReplacedWithinSecond(t *testing.T) {
 
 // Member 5 is down throughout.
 func TestV5DegradedPrimaryMakesWritesLateOnlyBriefly(t *testing.T) {
+	t.Parallel()
 	for name, degrade := range map[string]func(s *Simulation, primary *process){
 		"none":       func(*Simulation, *process) {},
 		"slow_disk":  func(s *Simulation, _ *process) { s.SetDiskLatency(0, 100*time.Millisecond) },

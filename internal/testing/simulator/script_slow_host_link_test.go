@@ -33,6 +33,7 @@ func runOnVerySlowHostLinks(t *testing.T, valueBytes int, test func(t *testing.T
 }
 
 func TestLargeResultCrossesVerySlowHostLinkInFewCopies(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 200 << 10
 	runOnVerySlowHostLinks(t, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
 		read := s.Get(0)
@@ -43,6 +44,7 @@ func TestLargeResultCrossesVerySlowHostLinkInFewCopies(t *testing.T) {
 
 // A single probe can pass between two fragments. It must not move a channel, which would repeat its whole result.
 func TestVerySlowHostLinkCausesNoFailover(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 200 << 10
 	for _, kibibytesPerSecond := range []int{9, 12, 16} {
 		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
@@ -62,6 +64,7 @@ func TestVerySlowHostLinkCausesNoFailover(t *testing.T) {
 }
 
 func TestLargeWriteCrossesVerySlowHostLinkOncePerMember(t *testing.T) {
+	t.Parallel()
 	const valueBytes = 100 << 10
 	runOnVerySlowHostLinks(t, valueBytes, func(t *testing.T, s *Simulation, sender *client) {
 		write := s.Put(0)
@@ -82,6 +85,7 @@ func startPutWithClientLifetime(s *Simulation, sender *client) *Write {
 
 // v0.4.0 needed 90 KiB/s.
 func TestLargestValueCrossesSlowHostLinkBeforeItsDeadline(t *testing.T) {
+	t.Parallel()
 	for _, kibibytesPerSecond := range []int{75, 100} {
 		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
 			t.Parallel()

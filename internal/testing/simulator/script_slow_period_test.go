@@ -13,6 +13,7 @@ import (
 
 // All disks are slow for a while, and writes back up. Then all recover but those of the next two primaries.
 func TestV4TimeoutOfSlowDisksEndsWithThem(t *testing.T) {
+	t.Parallel()
 	for _, areLiars := range []bool{false, true} {
 		options := buildLocalOptions()
 		options.MaxClockSkew = 30 * time.Second
@@ -51,6 +52,7 @@ func TestV4TimeoutOfSlowDisksEndsWithThem(t *testing.T) {
 
 // An idle primary may wait one heartbeat interval for its next block, however long the timeout is.
 func TestV4HeartbeatIntervalDoesNotGrowWithTimeout(t *testing.T) {
+	t.Parallel()
 	options := buildLocalOptions(0)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
@@ -63,6 +65,7 @@ func TestV4HeartbeatIntervalDoesNotGrowWithTimeout(t *testing.T) {
 
 // Two members state fast disks and do not vote, so the quorum needs two slow ones.
 func TestDisksThatBecomeSlowDeposeNoPrimary(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithOptions(t, buildLocalOptions(5, 6))
 	dropMessages(s, func(packet Packet) bool { return packet.From >= 5 && !isMessageKind(packet, "status") })
 	s.SetDiskLatency(3, 1500*time.Millisecond)

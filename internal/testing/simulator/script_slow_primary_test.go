@@ -10,6 +10,7 @@ import (
 
 // Under BottleneckLoad the tolerated delay is at least 320 ms, which exceeds a write's deadline across sites.
 func TestSaturatedBackupsReplacePrimaryWithSlowDisk(t *testing.T) {
+	t.Parallel()
 	s, writer := startClusterOnSites(t, 2)
 	s.Kill(6)
 	s.options.ValuePaddingBytes, s.options.IsSaturated = 12<<10, true

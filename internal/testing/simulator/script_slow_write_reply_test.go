@@ -9,6 +9,7 @@ import (
 
 // The fast members' replies start a new attempt each second, and the first must outlast several of them.
 func TestWriteCompletesIfQuorumNeedsMemberWithSlowReplies(t *testing.T) {
+	t.Parallel()
 	const slow, down = 2, 3
 	s := startClusterWithOptions(t, DefaultOptions(4))
 	s.Kill(down)

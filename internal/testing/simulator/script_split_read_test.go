@@ -9,6 +9,7 @@ import (
 
 // The client reaches all seven members, of which three have missed the key's last write.
 func TestReadOfLastWrittenKeyWaitsUntilSplitEnds(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7)
 	_, passCommits := dropMessages(s, func(packet Packet) bool {
 		return packet.To >= 4 && isMessageKind(packet, "commit")

@@ -19,6 +19,7 @@ func (o *Options) disableStateDamage() {
 }
 
 func TestFixedSeedsWithoutStateDamage(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= fixedSeedCount; seed++ {
 		if options := DrawOptions(seed); slices.Contains(options.Faults, stateDamageFault) {
 			options.disableStateDamage()
@@ -64,6 +65,7 @@ func requireRepairWithoutRecovery(t *testing.T, s *Simulation) {
 }
 
 func TestScrubRepairsChunkThatIsDamagedOnEveryReplica(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCheckpoint(t, fastScrub)
 	for member := range 7 {
 		damageValues(s, member, member, 7)
@@ -75,6 +77,7 @@ func TestScrubRepairsChunkThatIsDamagedOnEveryReplica(t *testing.T) {
 }
 
 func TestForgedValuesDoNotRepairChunk(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCheckpoint(t, fastScrub, 1, 2)
 	forgedCount := 0
 	s.AddFilter(func(packet Packet) bool {
@@ -99,6 +102,7 @@ func TestForgedValuesDoNotRepairChunk(t *testing.T) {
 
 // After a restart no record is in memory, so execution, checkpoints, reads or the start itself meet the damage.
 func TestEachRecordIsRepairedOnMoreThanFaultCountReplicas(t *testing.T) {
+	t.Parallel()
 	keys, _ := startClusterWithCheckpoint(t, fastScrub).machines[0].disk.store.ListKeys()
 	for position, key := range keys {
 		for _, isBeforeStart := range []bool{false, true} {
@@ -151,6 +155,7 @@ func suspendThreeReplicas(t *testing.T, laterCheckpointCount int) (s *Simulation
 }
 
 func TestPeersRetainCheckpointThatQuorumStates(t *testing.T) {
+	t.Parallel()
 	s, allowRepair := suspendThreeReplicas(t, 3)
 	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "snapshot_request") })
 	allowRepair()
@@ -159,6 +164,7 @@ func TestPeersRetainCheckpointThatQuorumStates(t *testing.T) {
 }
 
 func TestLaterCheckpointReplacesValueThatNoPeerHas(t *testing.T) {
+	t.Parallel()
 	s, allowRepair := suspendThreeReplicas(t, 1)
 	for member := range 4 { // A restart keeps only the latest checkpoint.
 		s.Kill(member)
@@ -178,6 +184,7 @@ func TestLaterCheckpointReplacesValueThatNoPeerHas(t *testing.T) {
 }
 
 func TestReplicasWithoutStateKeepVotesAndLock(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCheckpoint(t, fastScrub)
 	for range 3 { // The WAL loses its first blocks.
 		writeUntilCheckpoint(t, s, 0)
@@ -200,6 +207,7 @@ func TestReplicasWithoutStateKeepVotesAndLock(t *testing.T) {
 }
 
 func TestSnapshotTransferFromDamagedSources(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCheckpoint(t, node.ScrubPace{})
 	s.Kill(6)
 	for range 4 {

@@ -92,6 +92,7 @@ func prepareReplacementWithOptions(t *testing.T, options Options, members ...int
 }
 
 func TestReplacingReplicaAdmitsNoRequestOrRevokedBinding(t *testing.T) {
+	t.Parallel()
 	s, runDuringReplacement := prepareReplacement(t, 4)
 	requireSavedPut(t, s, 1)
 	request := s.GetCommittedBlock(s.GetCommittedSequence()).Requests[0]
@@ -112,6 +113,7 @@ func TestReplacingReplicaAdmitsNoRequestOrRevokedBinding(t *testing.T) {
 }
 
 func TestReplicasWithEarlierCheckpointKeepTheirVotes(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithCheckpoint(t, fastScrub)
 	earlierStore := s.machines[0].disk.store.Clone()
 	for range 3 { // The WAL loses the blocks after that checkpoint.
@@ -126,6 +128,7 @@ func TestReplicasWithEarlierCheckpointKeepTheirVotes(t *testing.T) {
 }
 
 func TestReplicaBehindRestoredLockRequestsNoKeys(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	_, allowCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
 	s.Put(0)
@@ -144,6 +147,7 @@ func TestReplicaBehindRestoredLockRequestsNoKeys(t *testing.T) {
 }
 
 func TestKeysOfAbandonedRecoveryAreErased(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.Kill(2) // The recovery lacks a quorum.
 	s.Kill(3)
@@ -157,6 +161,7 @@ func TestKeysOfAbandonedRecoveryAreErased(t *testing.T) {
 }
 
 func TestReplacingReplicaAnswersNoReadFromEarlierState(t *testing.T) {
+	t.Parallel()
 	s, runDuringReplacement := prepareReplacement(t, 4)
 	requireSavedPut(t, s, 1)
 	require.NoError(t, s.RunFor(50*time.Millisecond))
@@ -181,6 +186,7 @@ func TestReplacingReplicaAnswersNoReadFromEarlierState(t *testing.T) {
 
 // The replacing member, a lagging one and the liar are a quorum whose states lack the second put.
 func TestC7HostReadsNoEarlierVersionFromReplacingReplica(t *testing.T) {
+	t.Parallel()
 	const replacing, lagging, liar = 1, 2, 3
 	options := DefaultOptions(4)
 	options.Liars = []int{liar}

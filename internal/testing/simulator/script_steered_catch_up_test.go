@@ -16,6 +16,7 @@ import (
 // Members 0 to 2 execute a barrier that 3 and 4 miss. Of those three, only 0 executes the next checkpoint, and
 // 1 installs it. So 3 and 4 find no checkpoint that f+1 members state, and need member 1's confirmations.
 func TestC1BlocksBeforeInstalledSnapshotStayConfirmed(t *testing.T) {
+	t.Parallel()
 	const installer, checkpointSequence = 1, 32
 	for _, restartCount := range []int{0, 2} {
 		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
@@ -65,6 +66,7 @@ func forceSnapshotInstallation(t *testing.T, s *Simulation, installer int, check
 
 // One correct member has released the latest checkpoint and the other lacks it, so only the liar claims to serve it.
 func TestC8WithdrawnCheckpointLeadsToAnEarlierOne(t *testing.T) {
+	t.Parallel()
 	const releasing, liar, lagging = 1, 2, 3
 	for name, isDuplicated := range map[string]bool{"duplicate entry": true, "alternating entry": false} {
 		t.Run(name, func(t *testing.T) {
@@ -155,6 +157,7 @@ func startClusterWithSkippedCheckpoint(
 }
 
 func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithSkippedCheckpoint(t, 0, nil)
 	s.Start(3)
 	s.Start(4)
@@ -165,6 +168,7 @@ func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
 // Member 1 saves the checkpoint that q members then state, and has fetched a later one before its WAL has synced the
 // first one's digest. It loses power after the installation.
 func TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation(t *testing.T) {
+	t.Parallel()
 	putAfterPowerLoss := func(isSyncSlow bool) error {
 		s := startClusterWithSkippedCheckpoint(t, 0, func(s *Simulation, certifiedSequence uint64) {
 			hang := &s.machines[1].diskHang
@@ -191,6 +195,7 @@ func TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation(t *testing.T
 
 // The lagging members start last, so no earlier process of a holder has served them.
 func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
+	t.Parallel()
 	for _, restartCount := range []int{1, 3} {
 		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
 			s := startClusterWithSkippedCheckpoint(t, 20, nil)
@@ -223,6 +228,7 @@ func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
 }
 
 func TestC8SourceThatSendsOtherBytesIsNotAskedAgain(t *testing.T) {
+	t.Parallel()
 	const liar, lagging = 0, 3
 	options := DefaultOptions(4)
 	options.Liars, options.MaxClockSkew = []int{liar}, 30*time.Second
@@ -251,6 +257,7 @@ func TestC8SourceThatSendsOtherBytesIsNotAskedAgain(t *testing.T) {
 
 // The liar's bytes hold a request open for longer than a view lasts.
 func TestO7EachViewAsksAnotherSourceForLockedBlock(t *testing.T) {
+	t.Parallel()
 	const liar, lagging = 0, 3
 	s := startCluster(t, 4, liar)
 	requireSavedPut(t, s, 0)

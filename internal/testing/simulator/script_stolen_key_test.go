@@ -56,12 +56,14 @@ func requireForgedDirectAnswersAreIgnored(t *testing.T, s *Simulation, host *cli
 }
 
 func TestR3DirectAnswerNeedsBindingWithActiveKey(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithOptions(t, DefaultOptions(4))
 	rotateKeys(t, s, 0, 1, 2)
 	requireForgedDirectAnswersAreIgnored(t, s, connectNewClient(t, s), 3, s.genesis.Epoch, s.ledger.getLatestEpoch(), "R3 violated: retired keys answered in the current epoch")
 }
 
 func TestR3AnswerInEpochOfEarlierMemberListDoesNotCount(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithOptions(t, DefaultOptions(5))
 	s.RemoveMember(4)
 	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
@@ -89,11 +91,13 @@ func startClusterWithExpiredBindings(t *testing.T) (*Simulation, *client) {
 }
 
 func TestK3AnswerNeedsUnexpiredBinding(t *testing.T) {
+	t.Parallel()
 	s, host := startClusterWithExpiredBindings(t)
 	requireForgedDirectAnswersAreIgnored(t, s, host, 3, nil, s.genesis.Epoch, "K3 violated: expired keys answered a read")
 }
 
 func TestK3WriteReplyNeedsUnexpiredBinding(t *testing.T) {
+	t.Parallel()
 	s, host := startClusterWithExpiredBindings(t)
 	replyCount := 0
 	for member := range 3 {
@@ -115,6 +119,7 @@ func TestK3WriteReplyNeedsUnexpiredBinding(t *testing.T) {
 
 // The liar's reply is among the first q, because one correct member is cut off.
 func TestW3ReplyNeedsSignatureOfActiveKey(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4, byzantineMember)
 	rotateKeys(t, s, byzantineMember)
 	retiredKey := s.GetSigner(s.genesis.Epoch.GetActiveKey(byzantineMember))
@@ -135,6 +140,7 @@ func TestW3ReplyNeedsSignatureOfActiveKey(t *testing.T) {
 }
 
 func TestR7RequestsStartAgainUnderNewMemberList(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 5)
 	s.RemoveMember(4)
 	waitUntil(t, s, func() bool {

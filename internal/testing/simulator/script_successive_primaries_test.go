@@ -13,6 +13,7 @@ import (
 )
 
 func TestPrimariesThatDelayCensorAndEquivocateInTurnAreEachReplaced(t *testing.T) {
+	t.Parallel()
 	const delayer, censor, equivocator = 0, 1, 2
 	s := startClusterWithOptions(t, buildLocalOptions(censor, equivocator))
 	s.BlockClients(censor)

@@ -67,6 +67,7 @@ func keepWritesActive(s *Simulation, activeCount, totalCount int) (doneCount *in
 }
 
 func TestFailedPrimaryStallsWritesBriefly(t *testing.T) {
+	t.Parallel()
 	expectedRules := map[string]string{"pause": "V4", "power_loss": "V4", "delay": "V5"}
 	for name, fail := range map[string]func(s *Simulation){
 		"pause":      func(s *Simulation) { s.Pause(0) },
@@ -92,6 +93,7 @@ func TestFailedPrimaryStallsWritesBriefly(t *testing.T) {
 }
 
 func TestPauseOfAllReplicasDeposesNobody(t *testing.T) {
+	t.Parallel()
 	s := startClusterWithOptions(t, buildLocalOptions())
 	s.scheduleAfter(50*time.Millisecond, func() {
 		// The primary stops first and resumes last.
@@ -107,6 +109,7 @@ func TestPauseOfAllReplicasDeposesNobody(t *testing.T) {
 }
 
 func TestShortPausesOfPrimaryAreForgotten(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	for range 3 {
 		s.scheduleAfter(85*time.Millisecond, s.Pause(0))
@@ -118,6 +121,7 @@ func TestShortPausesOfPrimaryAreForgotten(t *testing.T) {
 
 // The primary commits blocks without a break, none of which has room for the correct client's write.
 func TestPrimaryThatCensorsBehindFullBlocksIsDeposedWithinSecond(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.Liars = []int{0}
 	s := startClusterWithOptions(t, options)
@@ -139,6 +143,7 @@ func TestPrimaryThatCensorsBehindFullBlocksIsDeposedWithinSecond(t *testing.T) {
 
 // The primary alternates a late full block with a timely one, whose command the backups have queued.
 func TestPrimaryThatAlternatesPaddedAndTimelyBlocksIsDeposedWithinSecond(t *testing.T) {
+	t.Parallel()
 	for _, paddingInterval := range []time.Duration{90 * time.Millisecond, 370 * time.Millisecond} {
 		t.Run(fmt.Sprint(paddingInterval), func(t *testing.T) {
 			options := DefaultOptions(7)
@@ -174,6 +179,7 @@ func TestPrimaryThatAlternatesPaddedAndTimelyBlocksIsDeposedWithinSecond(t *test
 
 // The liar fills its own queue at the primary, and is the first to forward a correct client's write.
 func TestByzantineForwardsDoNotDeposeCorrectPrimary(t *testing.T) {
+	t.Parallel()
 	const liar = 6
 	options := buildLocalOptions(liar)
 	options.LaneLatencies[node.ExecutionLane] = 5 * time.Millisecond
@@ -201,6 +207,7 @@ func TestByzantineForwardsDoNotDeposeCorrectPrimary(t *testing.T) {
 
 // Two liars state that they are fast, and never vote. So every quorum needs two members with slow disks.
 func TestLiarsCannotLowerTimeout(t *testing.T) {
+	t.Parallel()
 	for _, diskLatency := range []time.Duration{100 * time.Millisecond, 1500 * time.Millisecond} {
 		t.Run(fmt.Sprint(diskLatency), func(t *testing.T) {
 			s := startClusterWithOptions(t, buildLocalOptions(5, 6))
@@ -217,6 +224,7 @@ func TestLiarsCannotLowerTimeout(t *testing.T) {
 }
 
 func TestPrimaryWithExecutionBacklogKeepsProposingInBulkLoad(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.ValuePaddingBytes = 260 << 10
 	s := startClusterWithOptions(t, options)
@@ -229,6 +237,7 @@ func TestPrimaryWithExecutionBacklogKeepsProposingInBulkLoad(t *testing.T) {
 }
 
 func TestPrimaryPausedInBulkLoadIsReplaced(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.ValuePaddingBytes = 260 << 10
 	s := startClusterWithOptions(t, options)
@@ -241,6 +250,7 @@ func TestPrimaryPausedInBulkLoadIsReplaced(t *testing.T) {
 
 // This is TestLiarsCannotLowerTimeout for a minute, in which commit latencies vary and expire.
 func TestLiarsCauseFewViewChangesAtAnyWriteRate(t *testing.T) {
+	t.Parallel()
 	for _, diskLatency := range []time.Duration{60 * time.Millisecond, 100 * time.Millisecond} {
 		for _, writeInterval := range []time.Duration{0, 3 * time.Second} {
 			t.Run(fmt.Sprintf("disk_latency=%s,write_interval=%s", diskLatency, writeInterval), func(t *testing.T) {
@@ -252,6 +262,7 @@ func TestLiarsCauseFewViewChangesAtAnyWriteRate(t *testing.T) {
 
 // One sync in 50 takes up to 15 s here. The limit must hold for every seed, and about three in ten exceed it.
 func TestVerySlowDisksOfBackupsCauseFewViewChanges(t *testing.T) {
+	t.Parallel()
 	for _, writeInterval := range []time.Duration{0, 3 * time.Second} {
 		var viewChangeCount uint64
 		for seed := uint64(0); seed < 30 && viewChangeCount < 5; seed++ {
@@ -296,6 +307,7 @@ func countViewChangesOnSlowDisks(t *testing.T, seed uint64, diskLatency, writeIn
 
 // No replica is faulty, and all have the same distribution of checkpoint times.
 func TestBulkLoadWithSlowCheckpointsDeposesNobody(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(7)
 	options.Seed, options.ValuePaddingBytes, options.CheckpointIntervalBlocks, options.NetworkLatency = 0, 260<<10, 24, 250*time.Microsecond
 	options.LaneLatencies[node.ExecutionLane], options.LaneLatencies[node.CheckpointLane] = 5*time.Millisecond, 400*time.Millisecond
@@ -307,6 +319,7 @@ func TestBulkLoadWithSlowCheckpointsDeposesNobody(t *testing.T) {
 
 // An outage delays one commit. The next two primaries then send only statuses, which state slow disks.
 func TestLiarsCannotKeepTimeoutOfOutage(t *testing.T) {
+	t.Parallel()
 	liars := []int{0, 1}
 	s := startClusterWithOptions(t, buildLocalOptions(liars...))
 	rewriteStatuses(s, liars, func(_ int, status *wire.Status) { status.RequestedView, status.DiskLatencyNs = 0, int64(time.Minute) })

@@ -30,6 +30,7 @@ func countPeerTraffic(s *Simulation) *peerTraffic {
 }
 
 func TestO10PrimarySendsFewBytesPerWrite(t *testing.T) {
+	t.Parallel()
 	const writeCount = 3000
 	runAtEachHostSite(t, func(t *testing.T, hostSite int) {
 		s, writer := startClusterOnSites(t, hostSite)
@@ -46,6 +47,7 @@ func TestO10PrimarySendsFewBytesPerWrite(t *testing.T) {
 
 // With two members down, every block needs the member from which the bodies are withheld.
 func TestO10GatewayThatWithholdsBodiesDelaysFewWrites(t *testing.T) {
+	t.Parallel()
 	const victim = 6
 	s, writer := startClusterOnSites(t, 0)
 	s.Kill(2)
@@ -76,6 +78,7 @@ func TestO10GatewayThatWithholdsBodiesDelaysFewWrites(t *testing.T) {
 
 // No backup has the bodies that the primary names, and it answers no request for them.
 func TestO10MissingBodiesStopNoDeadline(t *testing.T) {
+	t.Parallel()
 	options := buildLocalOptions(0)
 	options.ValuePaddingBytes = 4 << 10
 	s := startClusterWithOptions(t, options)
@@ -92,6 +95,7 @@ func TestO10MissingBodiesStopNoDeadline(t *testing.T) {
 
 // A gateway can swap the fields of a request without changing its digest.
 func TestO10ReorderedFieldsMakeNoCorrectPrimaryLookFaulty(t *testing.T) {
+	t.Parallel()
 	for _, isAlteredAtPrimary := range []bool{false, true} {
 		options := buildLocalOptions()
 		options.ValuePaddingBytes = 4 << 10
@@ -113,6 +117,7 @@ func TestO10ReorderedFieldsMakeNoCorrectPrimaryLookFaulty(t *testing.T) {
 
 // The primary signs one block, and repeats one of its requests for member 1.
 func TestO10CompactBlockWithOtherDigestIsFetchedWhole(t *testing.T) {
+	t.Parallel()
 	options := buildLocalOptions(0)
 	options.ValuePaddingBytes = 4 << 10
 	s := startClusterWithOptions(t, options)

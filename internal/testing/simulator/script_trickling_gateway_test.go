@@ -11,6 +11,7 @@ import (
 )
 
 func TestGatewayThatPassesFragmentsSlowlyIsLeft(t *testing.T) {
+	t.Parallel()
 	s := startGatewayCluster(t, buildGatewayOptions())
 	s.gateways[0].tamper = buildDelay(time.Second, time.Second)
 	s.options.ValuePaddingBytes = 300 << 10
@@ -29,6 +30,7 @@ func measurePutThroughDelayingGateway(t *testing.T, minDelay, maxDelay time.Dura
 
 // No single echo is late enough for a failover, but each window of the upload takes 0.5 to 1.2 s.
 func TestLargePutLeavesGatewayThatDelaysEachWindowBriefly(t *testing.T) {
+	t.Parallel()
 	delayRanges := [][2]time.Duration{{0, 600 * time.Millisecond}, {250 * time.Millisecond, 250 * time.Millisecond},
 		{600 * time.Millisecond, 600 * time.Millisecond}}
 	for _, delayRange := range delayRanges {
@@ -40,6 +42,7 @@ func TestLargePutLeavesGatewayThatDelaysEachWindowBriefly(t *testing.T) {
 }
 
 func TestLargePutLeavesGatewayWithSlowLinks(t *testing.T) {
+	t.Parallel()
 	for _, kibibytesPerSecond := range []int{64, 128} {
 		t.Run(fmt.Sprint(kibibytesPerSecond), func(t *testing.T) {
 			t.Parallel()
@@ -65,15 +68,18 @@ func measurePutBesideSlowGateways(t *testing.T, liars ...int) time.Duration {
 }
 
 func TestLargePutLeavesSeveralSlowGatewaysForNearOne(t *testing.T) {
+	t.Parallel()
 	require.Less(t, measurePutBesideSlowGateways(t, 0, 3), 10*time.Second)
 }
 
 // Members 0 and 1 are the only ones at the host's site. A distant gateway's probes look like those of a saturated link.
 func TestLargePutLeavesSlowGatewaysForDistantOne(t *testing.T) {
+	t.Parallel()
 	require.Less(t, measurePutBesideSlowGateways(t, 0, 1), 10*time.Second)
 }
 
 func TestLargePutLeavesGatewayThatDelaysEachWindowBelowProbeThreshold(t *testing.T) {
+	t.Parallel()
 	duration := measurePutThroughDelayingGateway(t, 150*time.Millisecond, 150*time.Millisecond)
 	require.Less(t, duration, 10*time.Second)
 	knownbugtest.ExpectFailure(t, `is not less than "7s"`, func(t require.TestingT) {

@@ -35,6 +35,7 @@ func countVotesAfterRollback(t *testing.T, isReported bool) int {
 
 // Known issue: votes do not wait for the report to the issuer, so only a peer could show the forgotten one.
 func TestC3RollbackWithinLastReportEndsVotesUnderOldKeys(t *testing.T) {
+	t.Parallel()
 	require.Zero(t, countVotesAfterRollback(t, true))
 	voteCount := countVotesAfterRollback(t, false)
 	knownbugtest.ExpectFailure(t, `^Should be zero, but was \d+$`, func(t require.TestingT) {

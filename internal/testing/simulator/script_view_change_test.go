@@ -14,6 +14,7 @@ import (
 )
 
 func TestViewChangesAtEveryClusterSize(t *testing.T) {
+	t.Parallel()
 	for memberCount := 4; memberCount <= 13; memberCount++ {
 		t.Run(fmt.Sprint(memberCount), func(t *testing.T) {
 			s, faultCount := startCluster(t, memberCount), membership.ComputeFaultCount(memberCount)
@@ -28,6 +29,7 @@ func TestViewChangesAtEveryClusterSize(t *testing.T) {
 }
 
 func TestV4TwoSilentPrimariesCostOneTimeout(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7)
 	requireSavedPut(t, s, 0)
 	s.Pause(0)
@@ -40,6 +42,7 @@ func TestV4TwoSilentPrimariesCostOneTimeout(t *testing.T) {
 }
 
 func TestBlockCommittedInTwoViewsHasOneDigest(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	dropMessages(s, func(packet Packet) bool {
 		commit := packet.Message.GetCommit()
@@ -64,6 +67,7 @@ func TestBlockCommittedInTwoViewsHasOneDigest(t *testing.T) {
 // TestLockSurvivesPowerLossOfAllReplicas lets one replica commit a block, after which only the
 // others' locks can tell the next view about it.
 func TestLockSurvivesPowerLossOfAllReplicas(t *testing.T) {
+	t.Parallel()
 	s := New(DefaultOptions(4))
 	dropMessages(s, func(packet Packet) bool { return packet.To != 0 && isMessageKind(packet, "commit") })
 	write := s.Put(0)
@@ -85,6 +89,7 @@ func TestLockSurvivesPowerLossOfAllReplicas(t *testing.T) {
 // The replicas reply without syncing the decision, so after a power loss only their locks show that
 // the write was saved.
 func TestSavedWriteIsReadAfterEveryReplicaLostItsDecision(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	savedSequence := s.GetCommittedSequence()
@@ -106,6 +111,7 @@ func TestSavedWriteIsReadAfterEveryReplicaLostItsDecision(t *testing.T) {
 
 // The restart finds the disk of a v0.4.0 primary, which sent its proposal before the sync.
 func TestPrimaryThatLostItsProposalDoesNotContradictIt(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	requireSavedPut(t, s, 0)
 	primary := s.companies[0]
@@ -122,6 +128,7 @@ func TestPrimaryThatLostItsProposalDoesNotContradictIt(t *testing.T) {
 }
 
 func TestViewChangeAfterSignerOfLastCommitIsRevoked(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.Partition(3)
 	revokedKey := s.GetEpochs()[0].GetActiveKey(2)
@@ -141,6 +148,7 @@ func TestViewChangeAfterSignerOfLastCommitIsRevoked(t *testing.T) {
 }
 
 func TestCatchUpFinishesDuringViewChange(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.Partition(3)
 	for range 5 {
@@ -163,6 +171,7 @@ func TestCatchUpFinishesDuringViewChange(t *testing.T) {
 }
 
 func TestLoneSuspicionChangesNoViewAndStopsNoVote(t *testing.T) {
+	t.Parallel()
 	// A request that waits at member 3 raises V5 before the missing commit raises V4.
 	for rule, blockedMembers := range map[string][]int{"V4": {3}, "V5": nil} {
 		t.Run(rule, func(t *testing.T) {
@@ -189,6 +198,7 @@ func TestLoneSuspicionChangesNoViewAndStopsNoVote(t *testing.T) {
 }
 
 func TestPrimaryRestartsInMidBlockWithoutFurtherTraffic(t *testing.T) {
+	t.Parallel()
 	for name, isMatch := range map[string]func(*wire.Record) bool{
 		"block":  func(record *wire.Record) bool { return record.GetBlock() != nil },
 		"vote":   func(record *wire.Record) bool { return record.GetVotingState() != nil },
@@ -215,6 +225,7 @@ func TestPrimaryRestartsInMidBlockWithoutFurtherTraffic(t *testing.T) {
 }
 
 func TestEveryViewChangeMessageIsLost(t *testing.T) {
+	t.Parallel()
 	for _, kinds := range [][]string{{"view_change"}, {"new_view"}, {"status", "view_change", "new_view"}} {
 		s := startCluster(t, 4)
 		droppedCount, _ := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, kinds...) })
@@ -230,6 +241,7 @@ func TestEveryViewChangeMessageIsLost(t *testing.T) {
 }
 
 func TestCrashAtEveryDurableWriteOfViewChange(t *testing.T) {
+	t.Parallel()
 	// Member 1 is the next primary, and member 2 a backup.
 	for _, member := range []int{1, 2} {
 		for _, isRecordSynced := range []bool{false, true} {
@@ -263,6 +275,7 @@ func TestCrashAtEveryDurableWriteOfViewChange(t *testing.T) {
 }
 
 func TestServiceResumesAfterHoursWithoutQuorum(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	s.Crash(0)
 	s.Crash(1)
@@ -277,6 +290,7 @@ func TestServiceResumesAfterHoursWithoutQuorum(t *testing.T) {
 }
 
 func TestViewChangeSizeDoesNotDependOnLog(t *testing.T) {
+	t.Parallel()
 	measureSizes := func(committedWriteCount, uncommittedWriteCount int) map[string]int {
 		options := DefaultOptions(4)
 		options.CheckpointIntervalBlocks, options.ValuePaddingBytes = 1<<20, 1<<10

@@ -60,6 +60,7 @@ func (w *hintedWatch) readChanges() {
 }
 
 func TestWatchMissesNoChangeBesideByzantineGatewaysAndTwoByzantineReplicas(t *testing.T) {
+	t.Parallel()
 	for index, lie := range gatewayLies {
 		strategy := []replyStrategy{forgeReplies, varyReplies, withholdReplies}[index%3]
 		t.Run(fmt.Sprintf("%s/reply_strategy=%d", lie.name, strategy), func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 // The liars send no COMMIT, so each block needs every correct member. The primary withholds the body from one of
 // them in turn. That fetch counts toward the others' commit latency, and must not lengthen their own fetches.
 func TestPrimaryThatWithholdsBodiesCannotLengthenFetches(t *testing.T) {
+	t.Parallel()
 	liars, correctMembers := []int{0, 6}, []int{1, 2, 3, 4, 5}
 	s := startClusterWithOptions(t, buildLocalOptions(liars...))
 	dropMessages(s, func(packet Packet) bool {

@@ -12,6 +12,7 @@ import (
 )
 
 func TestC5RightDisksResumeAfterStartsOnEmptyDirectories(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7)
 	observeMessages(s, func(packet Packet) {
 		require.Nil(t, packet.Message.GetOwnRequest(), "member %d asked for keys that no quorum could order", packet.From)
@@ -28,6 +29,7 @@ func TestC5RightDisksResumeAfterStartsOnEmptyDirectories(t *testing.T) {
 
 // The others state a quorum, so the command is sent, but they order nothing until the right disk is back.
 func TestC5InstallKeysEndsWithItsProcess(t *testing.T) {
+	t.Parallel()
 	const misplaced = 3
 	s := startCluster(t, 4)
 	commandCount := 0
@@ -49,6 +51,7 @@ func TestC5InstallKeysEndsWithItsProcess(t *testing.T) {
 }
 
 func TestC5ReplicaThatServesAfterRecoverySurvivesCrashBesideLostDisk(t *testing.T) {
+	t.Parallel()
 	const recovering, lost = 3, 2
 	s := startCluster(t, 4)
 	s.Wipe(recovering)
@@ -66,6 +69,7 @@ func TestC5ReplicaThatServesAfterRecoverySurvivesCrashBesideLostDisk(t *testing.
 }
 
 func TestR7ListIsNotSavedBeforeItHasCommittedBlock(t *testing.T) {
+	t.Parallel()
 	const down, replaced, added = 2, 3, 4
 	options := DefaultOptions(4)
 	options.SpareCount = 1
@@ -95,6 +99,7 @@ func TestR7ListIsNotSavedBeforeItHasCommittedBlock(t *testing.T) {
 // Two members have locked a barrier that the other two have executed. Their statements from the empty directories must not
 // end the epoch, because afterward only one member could confirm that barrier to them.
 func TestM2StatementsFromWrongDirectoriesEndNoEpoch(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 4)
 	var barrierSequence uint64
 	_, repair := dropMessages(s, func(packet Packet) bool {
@@ -118,6 +123,7 @@ func TestM2StatementsFromWrongDirectoriesEndNoEpoch(t *testing.T) {
 
 // If the views advanced meanwhile, only the two members that stay would know the latest, and f+1 are needed to skip to it.
 func TestRightDisksRejoinLatestViewBesideStoppedMember(t *testing.T) {
+	t.Parallel()
 	s := startCluster(t, 7)
 	putDisksBack := s.StartOnEmptyDirectories(4, 5, 6)
 	s.Put(0)
@@ -133,6 +139,7 @@ func TestRightDisksRejoinLatestViewBesideStoppedMember(t *testing.T) {
 // A member has locked the blocks up to a checkpoint that two others have saved. If its statement from the empty directory made
 // them forget the previous checkpoint, no checkpoint would have f+1 statements once one of them has lost its disk.
 func TestC2StatementFromWrongDirectoryCertifiesNoCheckpoint(t *testing.T) {
+	t.Parallel()
 	const restarted, lost, misplaced, lagging = 0, 1, 2, 3
 	s := startCluster(t, 4)
 	countCheckpoints := func(member int) int {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"regexp"
 	"runtime"
 	"slices"
@@ -14,8 +15,9 @@ import (
 const fixedSeedCount = 40
 
 func TestFixedSeeds(t *testing.T) {
+	t.Parallel()
 	var failedOutcomes []Outcome
-	statistics := RunSeeds(t.Context(), 1, fixedSeedCount, min(runtime.GOMAXPROCS(0), 4), func(outcome Outcome) {
+	statistics := RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), func(outcome Outcome) {
 		if outcome.Failure != nil {
 			failedOutcomes = append(failedOutcomes, outcome)
 		}
@@ -27,9 +29,18 @@ func TestFixedSeeds(t *testing.T) {
 	require.Positive(t, min(statistics.LieCount, statistics.GatewayLieCount, statistics.RejectedMessageCount, statistics.RepeatedRequestCount, statistics.CrashCount, statistics.WriteFrameCount, statistics.RejectedReplyCount), "%+v", statistics)
 }
 
+// runSeedInParallel requires a run without a failure, in a parallel subtest whose name is options.Seed.
+func runSeedInParallel(t *testing.T, options Options) {
+	t.Run(fmt.Sprint(options.Seed), func(t *testing.T) {
+		t.Parallel()
+		require.Nil(t, RunSeed(options).Failure, "seed=%d", options.Seed)
+	})
+}
+
 func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(FirstSiteSeed); seed < FirstSiteSeed+12; seed++ {
-		require.Nil(t, RunSeed(DrawOptions(seed)).Failure, "seed=%d", seed)
+		runSeedInParallel(t, DrawOptions(seed))
 	}
 }
 
@@ -55,23 +66,25 @@ func TestFixedSeedsBeforeSwitchOfRules(t *testing.T) {
 	for seed := uint64(FirstRestoreSeed); seed < FirstRestoreSeed+16; seed++ {
 		options := DrawOptions(seed)
 		options.HasBaseRules = true
-		require.Nil(t, RunSeed(options).Failure, "seed=%d", seed)
+		runSeedInParallel(t, options)
 	}
 }
 
 // A run with clock steps has no suspensions, so these seeds also run without them.
 func TestFixedSeedsWithoutClockSteps(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(1); seed <= fixedSeedCount; seed++ {
 		options := DrawOptions(seed)
 		if index := slices.Index(options.Faults, "clock_step"); index >= 0 {
 			options.Faults = slices.Delete(options.Faults, index, index+1)
-			require.Nil(t, RunSeed(options).Failure, "seed=%d", seed)
+			runSeedInParallel(t, options)
 		}
 	}
 }
 
 // Clock steps exclude suspensions, so each needs a run of its own.
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for _, omittedFault := range []FaultKind{"clock_step", "suspension"} {
 		t.Run("without "+string(omittedFault), func(t *testing.T) {
 			t.Parallel()
@@ -117,12 +130,14 @@ func runTwinsInPartitions(memberCount int, twins, firstSide []int) *Simulation {
 }
 
 func TestCheckerReportsForkWithTooManyTwins(t *testing.T) {
+	t.Parallel()
 	for _, s := range []*Simulation{runTwinsInPartitions(4, []int{0, 1}, []int{2}), runTwinsInPartitions(7, []int{0, 1, 2}, []int{3, 4})} {
 		requireFailure(t, s.GetError(), RuleFork)
 	}
 }
 
 func TestFaultCountTwinsCannotFork(t *testing.T) {
+	t.Parallel()
 	for _, s := range []*Simulation{runTwinsInPartitions(4, []int{0}, []int{2}), runTwinsInPartitions(7, []int{0, 1}, []int{3, 4})} {
 		require.NoError(t, s.GetError())
 		require.Positive(t, s.GetCommittedSequence())
@@ -131,6 +146,7 @@ func TestFaultCountTwinsCannotFork(t *testing.T) {
 }
 
 func TestSeparateStreamsKeepTheFaultsWhenTheTrafficChanges(t *testing.T) {
+	t.Parallel()
 	listFaults := func(clientCount int) []string {
 		var trace strings.Builder
 		options := DefaultOptions(4)
