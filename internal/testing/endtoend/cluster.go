@@ -46,6 +46,8 @@ type Options struct {
 	IssuerCount int
 	// GatewayCount is per company.
 	GatewayCount int
+	// HasOneGatewayPerHost lets issuers and operators reach only the embedded gateway of their own company.
+	HasOneGatewayPerHost bool
 	// JWTLogins are the login rules of every issuer.
 	JWTLogins []config.JWTLogin
 }
@@ -110,6 +112,9 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 			issuer.WorkloadCertificateLifetime.Duration = cmp.Or(options.WorkloadCertificateLifetime, issuer.WorkloadCertificateLifetime.Duration)
 			issuer.JWTLogins = options.JWTLogins
 		}))
+	}
+	if options.HasOneGatewayPerHost {
+		cluster.blockOtherCompaniesGateways()
 	}
 	require.NoError(t, processes.Start(NewContext(t)))
 	cluster.observer = cluster.OpenSession(0)

@@ -29,6 +29,21 @@ func (c *Cluster) BlockEmbeddedGateways(member int) {
 	c.StartIssuers(member)
 }
 
+// blockOtherCompaniesGateways implements Options.HasOneGatewayPerHost. It must precede the start of the issuers.
+func (c *Cluster) blockOtherCompaniesGateways() {
+	closedAddress := porttest.ReserveAddress(c.t)
+	for _, company := range c.Companies {
+		addresses := map[string]string{}
+		for _, other := range c.Companies {
+			if other != company {
+				addresses[other.Name] = closedAddress
+			}
+		}
+		require.NoError(c.t, company.EditClientConfig(func(client *config.Client) { client.DialAddresses = addresses }))
+		require.NoError(c.t, company.EditIssuerConfig(func(issuer *config.Issuer) { issuer.DialAddresses = addresses }))
+	}
+}
+
 // FetchGatewayPage returns a page from a gateway's metrics_address, and an error unless its status is 200.
 func FetchGatewayPage(gateway *devcluster.Process, path string) (string, error) {
 	settings, err := config.LoadGateway(gateway.ConfigPath)

@@ -11,29 +11,29 @@ import (
 	"github.com/rivenmoor/heptad/client"
 )
 
-type connectionCounts struct{ handshakeCount, openHostCount float64 }
-
-func readConnectionCounts(t *testing.T, cluster *Cluster) (counts []connectionCounts) {
+// readHandshakeCounts returns each replica's count of TLS handshakes with peers, gateways and hosts.
+func readHandshakeCounts(t *testing.T, cluster *Cluster) (counts []float64) {
 	for _, company := range cluster.Companies {
 		page, err := fetchPage(company.Replica.Name, company.MetricsAddress, "/metrics")
-		handshakeCount, handshakeErr := sumMetric(page, "heptad_replica_tls_handshakes_total")
-		openHostCount, hostErr := sumMetric(page, "heptad_replica_client_connections")
-		require.NoError(t, errors.Join(err, handshakeErr, hostErr))
-		counts = append(counts, connectionCounts{handshakeCount, openHostCount})
+		count, metricErr := sumMetric(page, "heptad_replica_tls_handshakes_total")
+		require.NoError(t, errors.Join(err, metricErr))
+		counts = append(counts, count)
 	}
 	return counts
 }
 
+// A host whose requests stall on a loaded machine dials further gateways. Here those dials fail, so every handshake is a
+// reconnection. TestRotationsUnderLoadCauseNoDialOrHandshake shows that a rotation causes no such dial.
 func TestKeysRotateUnderLoadWithoutErrorOrReconnect(t *testing.T) {
 	// After three rotations, every certificate that was in use at the start has expired.
 	const rotationCount = 4
-	cluster := StartCluster(t, Options{RotationInterval: 4 * time.Second})
+	cluster := StartCluster(t, Options{RotationInterval: 4 * time.Second, HasOneGatewayPerHost: true})
 	session := cluster.OpenSession(0)
 	load := StartLoad(t, 4, session)
 	load.WaitForProgress(3)
 	// The counts include each issuer's connections, so wait until the start-up handshakes are over.
 	cluster.WaitForMembers("a first rotation", AllMembers, func(_ int, status client.MemberStatus) bool { return status.KeyGeneration > 0 })
-	statusBefore, countsBefore := cluster.GetStatus(), readConnectionCounts(t, cluster)
+	statusBefore, countsBefore := cluster.GetStatus(), readHandshakeCounts(t, cluster)
 
 	for rotation := uint64(1); rotation <= rotationCount; rotation++ {
 		cluster.WaitForMembers(fmt.Sprintf("rotation %d", rotation), AllMembers, func(member int, status client.MemberStatus) bool {
@@ -45,13 +45,10 @@ func TestKeysRotateUnderLoadWithoutErrorOrReconnect(t *testing.T) {
 	writes := load.Stop()
 
 	require.EqualValues(t, ReplicaCount, session.GetClient().GetStatistics().HandshakeCount, "expected one TLS handshake per replica")
-	for member, counts := range readConnectionCounts(t, cluster) {
-		require.NotZero(t, min(counts.handshakeCount, float64(statusBefore.Members[member].HandshakeCount)))
-		// A host whose requests stall on a loaded machine dials a further gateway, and keeps its other connections.
-		addedHostCount := max(0, counts.openHostCount-countsBefore[member].openHostCount)
-		require.LessOrEqual(t, counts.handshakeCount-countsBefore[member].handshakeCount, addedHostCount,
-			"TLS handshakes of member=%d", member)
+	for member, count := range countsBefore {
+		require.NotZero(t, min(count, float64(statusBefore.Members[member].HandshakeCount)))
 	}
+	require.Equal(t, countsBefore, readHandshakeCounts(t, cluster), "TLS handshakes by member")
 	firstReceipt, lastReceipt := writes[0].Receipt, writes[len(writes)-1].Receipt
 	require.GreaterOrEqual(t, lastReceipt.Epoch, firstReceipt.Epoch+rotationCount)
 	for _, signer := range lastReceipt.Signers {
