@@ -45,7 +45,7 @@ func waitForInitialHandshakes(t *testing.T, c *Cluster, hostCount float64, stabl
 	return counts
 }
 
-// A host whose requests stall on a loaded machine dials further gateways. Here those dials fail, so every handshake is a
+// A host whose requests stall on a loaded machine dials further gateways. Here those dials fail, so a handshake is a
 // reconnection. TestRotationsUnderLoadCauseNoDialOrHandshake shows that a rotation causes no such dial.
 func TestKeysRotateUnderLoadWithoutErrorOrReconnect(t *testing.T) {
 	// After three rotations, every certificate that was in use at the start has expired.
