@@ -65,17 +65,25 @@ $(PEER_DIRECTORY)/prometheus/bin/prometheus:
 check-install:
 	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/testing/endtoend
 
-# The simulator's tests use every core and have no wall-clock limits, so they must not run beside tests that have some.
-.PHONY: test-real-time test-simulator
+.PHONY: test-packages test-packages-split test-harness test-simulator
 test:
-	$(MAKE) test-real-time
+	$(MAKE) test-packages
+	$(MAKE) test-harness
 	$(MAKE) test-simulator
+SEPARATE_PACKAGES = /cmd/heptad-harness /internal/testing/simulator
+test-packages:
+	go test -timeout 30m $$(go list ./... | grep -v $(SEPARATE_PACKAGES:%=-e %$$))
+# The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
+test-harness:
+	go test -timeout 30m ./cmd/heptad-harness
+# The simulator's tests use every core, so they must not run beside tests with wall-clock limits. They have none.
 test-simulator:
 	go test -timeout 60m ./internal/testing/simulator
-# The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
-test-real-time:
-	go test -timeout 30m $$(go list ./... | grep -v -e /cmd/heptad-harness$$ -e /internal/testing/simulator$$)
-	go test -timeout 30m ./cmd/heptad-harness
+# For --jobs: test-packages with its slowest package in two processes. One pattern for -run and -skip omits no test.
+test-packages-split: SEPARATE_PACKAGES += /internal/testing/endtoend
+test-packages-split: test-packages test-end-to-end-run test-end-to-end-skip
+test-end-to-end-%:
+	go test -timeout 30m -$* '^Test[A-Q]' ./internal/testing/endtoend
 
 # Upgrades a cluster of v0.4.0's binary to this tree's. Needs a git clone that has RELEASED_COMMIT.
 RELEASED_COMMIT := ef215f95bc2e42e080e2b5202992eba7655ad6b8
