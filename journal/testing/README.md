@@ -52,6 +52,9 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [1871-answers-of-v0.4.0](1871-answers-of-v0.4.0.md) | No fixture held v0.4.0's answers to queries |
 | [1872-guards-without-a-test](1872-guards-without-a-test.md) | Guards of the safety rules that no test needed |
 | [1873-lies-and-checks-of-the-simulator](1873-lies-and-checks-of-the-simulator.md) | The simulator lacked the lies and checks of v0.4.0's halts |
-| [1709-handshakes-of-starved-hosts](1709-handshakes-of-starved-hosts.md) | `TestKeysRotateUnderLoadWithoutErrorOrReconnect` fails on a starved machine (open) |
+| [1709-handshakes-of-starved-hosts](1709-handshakes-of-starved-hosts.md) | `TestKeysRotateUnderLoadWithoutErrorOrReconnect` fails on a starved machine |
 | [1712-prefetches-in-a-frame-of-key-checks](1712-prefetches-in-a-frame-of-key-checks.md) | `TestS4TransactionChecksEachKeyInOneFrame` failed once in a full run |
 | [1713-mutant-survived-fewer-frames](1713-mutant-survived-fewer-frames.md) | The mutant `read_accepted_on_f_plus_1` survived after a change of the hosts' frames |
+| [2020-rotation-test-counted-initial-handshakes](2020-rotation-test-counted-initial-handshakes.md) | The rotation test counted handshakes that no rotation had caused |
+| [2021-outage-delay-included-stalls](2021-outage-delay-included-stalls.md) | A stall of the test's process counted toward a watch's delay |
+| [2022-duration-of-the-suite](2022-duration-of-the-suite.md) | Two packages of serial tests put CI above 25 minutes |
