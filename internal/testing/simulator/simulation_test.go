@@ -17,7 +17,7 @@ const fixedSeedCount = 40
 func TestFixedSeeds(t *testing.T) {
 	t.Parallel()
 	var failedOutcomes []Outcome
-	statistics := RunSeeds(t.Context(), 1, fixedSeedCount, runtime.GOMAXPROCS(0), func(outcome Outcome) {
+	statistics := RunSeeds(t.Context(), 1, fixedSeedCount, min(runtime.GOMAXPROCS(0), 4), func(outcome Outcome) {
 		if outcome.Failure != nil {
 			failedOutcomes = append(failedOutcomes, outcome)
 		}
