@@ -4,7 +4,7 @@
 
 | Cause | Fix | Measured on four cores |
 |---|---|---|
-| 384 of the simulator's tests lacked `t.Parallel` | All but `TestLogsReplayOnOtherMachines`, which changes the time zone, now have it. Three loops over seeds are subtests | 268 s for 890 s of CPU time. The longest test takes 32 s, and the serial one 8 s |
+| Over 380 of the simulator's tests lacked `t.Parallel` | All but `TestLogsReplayOnOtherMachines`, which changes the time zone, now have it. Three loops over seeds are subtests | 268 s for 890 s of CPU time. The longest test takes 32 s, and the serial one 8 s |
 | The main end-to-end package is serial too, and took 439 s on two cores | CI runs it in two processes, with one pattern for `-run` and `-skip` | 134 s and 168 s side by side |
 
 No check, seed or workload has changed. The simulator now runs apart from all tests with wall-clock limits, which instead have one more cluster beside them in CI.

@@ -185,6 +185,7 @@ func putBesideLaggingThird(t *testing.T, voterCount, putCount int) *Write {
 }
 
 func TestC4QuorumServesIfFewerThanConfirmationSizeAreAhead(t *testing.T) {
+	t.Parallel()
 	for _, voterCount := range []int{6, 9} {
 		for _, putCount := range []int{1, 3} {
 			write := putBesideLaggingThird(t, voterCount, putCount)
@@ -194,6 +195,7 @@ func TestC4QuorumServesIfFewerThanConfirmationSizeAreAhead(t *testing.T) {
 }
 
 func TestFourOfSixVotersServeIfTwoLagFarBehind(t *testing.T) {
+	t.Parallel()
 	write := putBesideLaggingThird(t, 6, 40)
 	knownbugtest.ExpectFailure(t, `four of six voters saved no put`, func(t require.TestingT) {
 		require.True(t, write.IsDone, "four of six voters saved no put")

@@ -67,6 +67,7 @@ func TestC2ReplayedCheckpointIsStatedDurably(t *testing.T) {
 
 // Member 1 states a checkpoint that only its store has yet, and then loses both its unsynced records and its store.
 func TestCheckpointStaysStatedAfterLossOfStoreAndUnsyncedDigest(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.CheckpointIntervalBlocks = 8
 	s := startClusterWithOptions(t, options)

@@ -95,6 +95,7 @@ func TestM9CandidatesTogetherLeaveFirstListNoQuorum(t *testing.T) {
 
 // The approvers of member 7 count member 6 as promoted, so they see no larger f.
 func TestM9LaterCandidateWaitsBesideOneThatWaits(t *testing.T) {
+	t.Parallel()
 	const stopped, later = 3, 7
 	s, connectCandidate := addCandidates(t, 4, 4, -1, -1, -1)
 	firstList := s.ledger.getLatestEpoch().MemberList
