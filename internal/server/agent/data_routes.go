@@ -190,11 +190,11 @@ func patchData(c *call) error {
 	// take turns. Only a caller that may read and put the key can wait for its lock. The response is sent
 	// outside the lock, so a caller that does not read it delays nobody.
 	var secret client.Secret
-	var writtenVersion uint64
+	var written client.WriteResult
 	commit := func() error {
 		return c.runInKeyedQueue(c.agent.keyLocks, c.key, func() error {
 			return c.repeatAfterConflict(func() (err error) {
-				secret, writtenVersion, err = c.commitPatch(patch, expectedVersion)
+				secret, written, err = c.commitPatch(patch, expectedVersion)
 				return err
 			})
 		})
@@ -208,18 +208,19 @@ func patchData(c *call) error {
 	if err != nil {
 		return err
 	}
-	if writtenVersion == 0 {
+	if len(written.Versions) == 0 {
 		return c.sendEnvelope(http.StatusNotFound, appendJSON(startEnvelope(0, 0), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)))
 	}
-	return c.sendWrittenVersion(writtenVersion, secret.BaseVersion)
+	return c.sendWrittenVersion(written.Versions[len(written.Versions)-1], written.BaseVersion)
 }
 
 // computePatchBytes is the reservation for a patch and the value that it changes.
 func computePatchBytes(patchBytes int64, valueBytes int) int64 { return patchBytes + int64(valueBytes) }
 
 // commitPatch reads, merges and writes, since replicas cannot merge ciphertext. It returns the version that
-// it has read, and a writtenVersion of 0 if that has no value.
-func (c *call) commitPatch(patch []byte, expectedVersion *int64) (previous client.Secret, writtenVersion uint64, err error) {
+// it has read, and a zero result if that has no value.
+func (c *call) commitPatch(patch []byte, expectedVersion *int64) (client.Secret, client.WriteResult, error) {
+	var none client.WriteResult
 	secret, hasValue, err := c.readSecret(0)
 	if err == nil && (expectedVersion == nil || secret.BaseVersion >= minRestoredVersion) {
 		// The put below has an expected version, so the replicas do not apply cas_required to it.
@@ -227,29 +228,29 @@ func (c *call) commitPatch(patch []byte, expectedVersion *int64) (previous clien
 	}
 	switch {
 	case err != nil:
-		return client.Secret{}, 0, err
+		return client.Secret{}, none, err
 	case expectedVersion != nil && uint64(*expectedVersion) != secret.Version-secret.BaseVersion:
-		return client.Secret{}, 0, errCASMismatch
+		return client.Secret{}, none, errCASMismatch
 	case !hasValue:
-		return secret, 0, nil
+		return secret, none, nil
 	case !c.tryReserveBytes(int(computePatchBytes(int64(len(patch)), len(secret.Value)))):
-		return client.Secret{}, 0, errReservationTooSmall
+		return client.Secret{}, none, errReservationTooSmall
 	}
 	merged, err := applyMergePatch(vaultdata.AppendObject(nil, secret.Value), patch)
 	if err != nil {
-		return client.Secret{}, 0, err
+		return client.Secret{}, none, err
 	}
 	put, err := c.buildPut(merged)
 	if err != nil {
-		return client.Secret{}, 0, err
+		return client.Secret{}, none, err
 	}
 	put = put.WithExpectedVersion(secret.Version).WithExpiry(secret.ExplicitExpiry)
 	// A version can expire before the cluster records that as a change.
 	result, err := c.session.Commit(c.ctx, c.buildChangeCondition(secret), client.NewValueCondition(c.key, true), put)
 	if err != nil {
-		return client.Secret{}, 0, err
+		return client.Secret{}, none, err
 	}
-	return secret, result.Versions[2], nil
+	return secret, result, nil
 }
 
 // checkPatchAllowed reads the key's metadata, and returns the error that it implies for a patch.

@@ -44,4 +44,13 @@ func (d *drill) requireOnlyImportedVersionsAreLow(session *client.Session, floor
 	caller.Require(t, http.StatusOK, http.MethodPut, path, fmt.Sprintf(body, floor+3))
 	_, err = session.Commit(ctx, client.NewPurge(key))
 	require.NoError(t, err)
+
+	// The first patch of a key with low numbers gets a native one.
+	_, err = session.Commit(ctx, client.NewPut(key, []byte("again")).WithImportID(3))
+	require.NoError(t, err)
+	patched := caller.Require(t, http.StatusOK, http.MethodPatch, path, `{"data": {"value": "patched"}}`)
+	latest := caller.Require(t, http.StatusOK, http.MethodGet, path, "")
+	require.Equal(t, latest.GetJSON(t, "data.metadata.version"), patched.GetJSON(t, "data.version"))
+	_, err = session.Commit(ctx, client.NewPurge(key))
+	require.NoError(t, err)
 }
