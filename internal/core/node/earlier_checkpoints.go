@@ -65,6 +65,10 @@ func (n *Node) startReopening(entry *wire.Checkpoint) {
 				n.outbox.Notify(NoticeCheckpointNotReopened, n.self, "C2", fmt.Sprintf("sequence=%d: %v", entry.Sequence, err))
 				return
 			}
+			if !n.checkpoints.mayBeCertified(snapshot.Sequence) { // Its digest may be forgotten by now.
+				snapshot.Release()
+				return
+			}
 			n.checkpoints.pinned = append(n.checkpoints.pinned, snapshot)
 			slices.SortStableFunc(n.checkpoints.pinned, func(first, second *mvcc.Snapshot) int {
 				return cmp.Compare(first.Sequence, second.Sequence)

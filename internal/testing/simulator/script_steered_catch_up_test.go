@@ -227,6 +227,36 @@ func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
 	}
 }
 
+// Member 0 has forgotten the digest by the time that it has opened the checkpoint. The statement checker fails then.
+func TestC2CheckpointThatIsReopenedTooLateIsNotStated(t *testing.T) {
+	options := DefaultOptions(4)
+	options.CheckpointIntervalBlocks = 64
+	s := startClusterWithOptions(t, options)
+	s.Kill(3)
+	waitForCheckpoint := func(sequence uint64) {
+		for s.GetStatus(0).CheckpointSequence < sequence {
+			requireSavedPut(t, s, 0)
+		}
+	}
+	waitForCheckpoint(1)
+	require.NoError(t, s.RunFor(time.Second))
+	_, allowStatements := dropMessages(s, func(packet Packet) bool {
+		return packet.From == 2 && packet.To == 0 && isMessageKind(packet, "status")
+	})
+	waitForCheckpoint(s.GetStatus(0).CheckpointSequence + 1)
+	require.NoError(t, s.RunFor(100*time.Millisecond))
+	s.Kill(0)
+	s.options.LaneLatencies[node.TransferLane] = 4 * time.Second // A quarter of it follows the job's work.
+	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "log_response", "snapshot_response") })
+	s.Start(0)
+	s.Start(3)
+	snapshotCount := &s.machines[0].disk.store.OpenSnapshotCount
+	initialCount := snapshotCount.Load()
+	waitUntil(t, s, func() bool { return snapshotCount.Load() > initialCount })
+	allowStatements()
+	require.NoError(t, s.RunFor(3*time.Second))
+}
+
 func TestC8SourceThatSendsOtherBytesIsNotAskedAgain(t *testing.T) {
 	t.Parallel()
 	const liar, lagging = 0, 3
