@@ -8,6 +8,6 @@ A simultaneous kill of four and a restart of two can leave the same state. With 
 **Cause.** f+1 members that are ahead keep a restarted replica from voting (C4), but it fetches their block only on n-q+1 confirmations (C1). Among six, those are two and three.
 By reading, the halt needs more than f voters down, and nine voters have the same gap.
 
-**Not fixed.** No code was tried, except that the test's put is saved with a confirmation size of f+1. That size reopens 1702: a replica cannot tell a current list of six from a past one.
+**Not fixed** for longer lags; 2009 fixes those of a few blocks. I tried no code, except that the test's put is saved with a confirmation size of f+1. That size reopens 1702: a replica cannot tell a current list of six from a past one.
 
 **Test.** `TestTwoLaggingReplicasOfSixCatchUpBesideTwoStoppedVoters` is expected to fail, and requires a saved put once a fifth voter runs.

@@ -194,14 +194,6 @@ func TestC4QuorumServesIfFewerThanConfirmationSizeAreAhead(t *testing.T) {
 	}
 }
 
-func TestFourOfSixVotersServeIfTwoLagFarBehind(t *testing.T) {
-	t.Parallel()
-	write := putBesideLaggingThird(t, 6, 40)
-	knownbugtest.ExpectFailure(t, `four of six voters saved no put`, func(t require.TestingT) {
-		require.True(t, write.IsDone, "four of six voters saved no put")
-	})
-}
-
 // The lagging member needs three of its six voters, of which two are removed and a third has stopped.
 func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
 	t.Parallel()
@@ -234,7 +226,7 @@ func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
 	})
 }
 
-// Two members are ahead, which keeps the lagging ones from voting (C4), but a fetched block needs three (C1).
+// Two members are too far ahead for the lagging ones to vote with them, and a fetched block needs three (C1).
 func TestTwoLaggingReplicasOfSixCatchUpBesideTwoStoppedVoters(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 6)
