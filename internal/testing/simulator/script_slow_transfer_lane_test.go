@@ -12,6 +12,7 @@ import (
 
 // The peers spill the log for the lagging member, and release checkpoints, on the lane that serves its requests.
 func TestReplicaCatchesUpFromPeersWithBackloggedTransferLanes(t *testing.T) {
+	t.Parallel()
 	catchUp := func(jobDuration time.Duration) (hasCaughtUp bool) {
 		const lagging = 3
 		options := DefaultOptions(4)

@@ -229,6 +229,7 @@ func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
 
 // Member 0 has forgotten the digest by the time that it has opened the checkpoint. The statement checker fails then.
 func TestC2CheckpointThatIsReopenedTooLateIsNotStated(t *testing.T) {
+	t.Parallel()
 	options := DefaultOptions(4)
 	options.CheckpointIntervalBlocks = 64
 	s := startClusterWithOptions(t, options)
