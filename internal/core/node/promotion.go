@@ -2,10 +2,14 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// promotionMarkInterval is how often a candidate records its head. A voter must have executed the head before the last.
+const promotionMarkInterval = 2 * time.Second
 
 // promotionLists holds the member lists that a candidate compares before it sends its first INSTALL-KEYS (M9).
 type promotionLists struct {
@@ -17,6 +21,20 @@ type promotionLists struct {
 	// jointlyPromoted also promotes the candidates with lower indexes. Of those that send their commands at the same
 	// time, the last has thus checked the result of all.
 	jointlyPromoted *membership.MemberList
+	// markedSequence was the candidate's head at markTime, and requiredSequence at the mark before.
+	requiredSequence, markedSequence uint64
+	markTime                         time.Time
+}
+
+// advanceMark returns the block that a voter must have executed to count as following the log.
+func (p *promotionLists) advanceMark(headSequence uint64, now time.Time) uint64 {
+	if elapsed := now.Sub(p.markTime); elapsed >= promotionMarkInterval {
+		p.requiredSequence, p.markedSequence, p.markTime = p.markedSequence, headSequence, now
+		if elapsed >= 2*promotionMarkInterval { // There is no recent mark.
+			p.requiredSequence = headSequence
+		}
+	}
+	return p.requiredSequence
 }
 
 // buildPromotionLists requires that this replica is a candidate in the list to which memberListSteps leads.
@@ -63,9 +81,10 @@ func (n *Node) isPromotionPremature() bool {
 		}
 	}
 	var following []int
+	requiredSequence := n.promotion.advanceMark(n.execution.head.Sequence, n.clock.Now)
 	for member, status := range n.core.GetCountedStatuses() {
 		isCurrent := status.GetIsSynchronized() && !status.IsDiskInDoubt && status.Epoch >= n.getEpoch().Number
-		if isCurrent && n.promotion.promoted.IsVoter(member) {
+		if isCurrent && status.ExecutedSequence >= requiredSequence && n.promotion.promoted.IsVoter(member) {
 			following = append(following, member)
 		}
 	}

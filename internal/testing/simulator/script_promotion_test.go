@@ -115,6 +115,23 @@ func TestM9LaterCandidateWaitsBesideOneThatWaits(t *testing.T) {
 	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(later) })
 }
 
+func TestM9CandidateCountsNoVoterThatReachesOnlyTheCandidate(t *testing.T) {
+	t.Parallel()
+	const added = 7
+	s, connectCandidate := addCandidates(t, 7, 1, 6)
+	isIsolated := func(member int) bool { return member == 4 || member == 5 }
+	_, heal := dropMessages(s, func(packet Packet) bool {
+		return isIsolated(packet.From) != isIsolated(packet.To) && packet.From != added && packet.To != added
+	})
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(time.Second))
+	connectCandidate(added)
+	require.NoError(t, s.RunFor(5*time.Second))
+	require.True(t, s.ledger.getLatestEpoch().IsCandidate(added), "M9 violated")
+	heal()
+	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+}
+
 func TestM9FaultyMembersCannotBlockTheirOwnReplacement(t *testing.T) {
 	t.Parallel()
 	s := startClusterWithSpare(t, 7)
