@@ -106,6 +106,6 @@ func (n *Node) canRegainQuorum(earlier *membership.MemberList, following []int) 
 		return !slices.Contains(lagging, member) && n.members.IsVoter(member)
 	})
 	count := earlier.CountPossibleVoters(possible, later)
-	return slices.ContainsFunc(lagging, later.IsVoter) && count >= earlier.GetQuorumSize() &&
+	return len(lagging) > 0 && count >= earlier.GetQuorumSize() &&
 		count > earlier.CountPossibleVoters(possible, n.members)
 }

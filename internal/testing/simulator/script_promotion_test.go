@@ -67,6 +67,7 @@ func TestM9CandidatesTogetherLeaveFirstListNoQuorum(t *testing.T) {
 		"replacement first":  {7, []int{6, -1}, []int{7, 8}, []int{4, 5}, time.Second},
 		"replacement second": {7, []int{-1, 6}, []int{8, 7}, []int{4, 5}, time.Second},
 		"additions in turn":  {4, []int{-1, -1, -1}, []int{6, 5, 4}, []int{3}, time.Second},
+		"absent replacement": {4, []int{3, -1, -1, -1}, []int{5, 6, 7}, []int{3}, time.Second},
 		"additions at once":  {4, []int{-1, -1, -1}, []int{4, 5, 6}, []int{3}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
