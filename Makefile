@@ -78,7 +78,7 @@ test-harness:
 	go test -timeout 30m ./cmd/heptad-harness
 # The simulator's tests use every core, so they must not run beside tests with wall-clock limits. They have none.
 test-simulator:
-	go test -timeout 60m ./internal/testing/simulator
+	go test -timeout 30m $(SIMULATOR_TEST_FLAGS) ./internal/testing/simulator
 # For --jobs: test-packages with its slowest package in two processes. One pattern for -run and -skip omits no test.
 test-packages-split: SEPARATE_PACKAGES += /internal/testing/endtoend
 test-packages-split: test-packages test-end-to-end-run test-end-to-end-skip
@@ -213,14 +213,14 @@ RACE_PACKAGES ?= $(addprefix ./internal/server/,csi/... gateway issuer jwtlogin 
 # Under the detector, these tests miss the deadlines of large requests or short certificates, or compute for minutes.
 RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog TestWritesBeyondCapacityAreRefusedWithoutEffect \
 	TestCheckpointThatWaitsForAuditSpoolReportsFullDisk TestAuditEntriesSurviveFullDisksAndRestart \
-	TestRotationNeedsNoHandshakeAndErasesRetiredKeys \
+	TestRotationNeedsNoHandshakeAndErasesRetiredKeys TestSnapshotWaitsForCommitmentsOfSeveralDataKeys \
 	TestPurgeOfFullPageWithMostVersionsDoesBoundedWork TestAuthorizationMatchesModel TestMachineMatchesModelAndRestartedFollower
 .PHONY: build-race test-race test-race-state test-race-client mutation-test-short
 build-race:
-	go test -race -exec true $(RACE_PACKAGES) ./internal/state >/dev/null
+	go test -race -exec true $(RACE_PACKAGES) ./internal/state ./client ./internal/server/agent/... >/dev/null
 # The state's tests use one core for minutes and have no time limits, so they can run beside anything.
 test-race-state: RACE_PACKAGES = ./internal/state
-# These take seven minutes under the detector, and their requests can miss their timeouts, so .ci/run omits them.
+# These take seven minutes under the detector, so .ci/run starts them beside the steps that need few cores.
 test-race-client: RACE_PACKAGES = ./client ./internal/server/agent/...
 # -p and -parallel keep the clusters from starving each other.
 test-race test-race-state test-race-client:

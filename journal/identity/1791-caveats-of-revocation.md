@@ -1,7 +1,7 @@
 # Which caveats of secrecy and revocation break the brief
 
 A model compared the 26 caveats on leaks and incomplete revocation (CAV-43 to CAV-68 of the list of promises) with the brief, by reading. The brief promises integrity: only admitted identities influence the store, one old key changes or hides nothing,
-and a revoked key changes no state and counts toward no quorum. It promises no secrecy. No second reader has checked these arguments.
+and a revoked key changes no state and counts toward no quorum. It promises no secrecy. 
 
 **One broke it by default.** CAV-60: an agent's token could write for a second after the revocation of its earlier certificate. See [1790](../agent/1790-token-wrote-after-its-certificates-revocation.md).
 
@@ -32,3 +32,6 @@ and a revoked key changes no state and counts toward no quorum. It promises no s
 | 66 | Old directories keep private keys | A recovery installs new keys before the replica votes, which retires those. A copy that runs beside the original is one of the f |
 | 67 | A command line or `fmt` can show a value | Disclosure on the user's own host |
 | 68 | The agent's socket and metrics are open | Each request for data needs a token, and metrics change nothing |
+
+**Second reading.** A model reviewer agrees with these conclusions, without having traced each in the code, and adds three corrections. Rows 52 and 59 rely on a cutoff, which misses certificates that were issued while the clock was ahead (2005).
+In row 51 the quorum, and not the binding, protects a party that lags on an epoch. Rows 55 and 56 are exceptions to the promise on revoked keys, and a lost suspension (56) has no test of its own.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -225,6 +226,25 @@ func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A rebuild (C7) releases the earlier checkpoints too, and v0.4.0 has kept none.
+func TestCertifiedCheckpointIsServedAfterAllItsHoldersLoseEarlierVersions(t *testing.T) {
+	t.Parallel()
+	s := startClusterWithSkippedCheckpoint(t, 20, nil)
+	for member := range 3 {
+		s.Kill(member)
+		s.machines[member].disk.store.ReleaseEarlierVersions()
+	}
+	for member := range 5 {
+		s.Start(member)
+	}
+	write := s.PutFromIdleClient(1)
+	s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
+	require.NoError(t, s.GetError())
+	knownbugtest.ExpectFailure(t, `five correct members saved no put`, func(t require.TestingT) {
+		require.True(t, write.IsDone, "five correct members saved no put")
+	})
 }
 
 // Member 0 has forgotten the digest by the time that it has opened the checkpoint. The statement checker fails then.
