@@ -66,4 +66,5 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [2040-a-list-missed-a-grant-that-was-replaced-twice](2040-a-list-missed-a-grant-that-was-replaced-twice.md) | A company's list omitted the keys of a grant that was replaced twice |
 | [2100-a-list-failed-during-other-removals](2100-a-list-failed-during-other-removals.md) | A company's list returned 503 while another identity's grants were removed |
 | [2101-a-subscription-did-not-wait-for-the-quota](2101-a-subscription-did-not-wait-for-the-quota.md) | An event subscription returned 429 under a low request quota |
+| [2141-a-poll-closed-its-own-subscription](2141-a-poll-closed-its-own-subscription.md) | Under a low request quota, a subscription's own poll closed it |
 | [2012-patch-reported-a-wrong-version](2012-patch-reported-a-wrong-version.md) | The first patch after a restore reported a wrong version (`client4-4`) |

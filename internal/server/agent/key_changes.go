@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -45,20 +46,21 @@ func readKeyChanges(
 	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxSubscriptionReadCount)
+	reader := feedReader{retries: connpool.NewRetryGate(), timeout: timeout} // The feed's own poll can use up the quota.
 	for key, changes := range changesByKey {
 		reads.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			for {
-				err := describeChanges(ctx, session, key, changes)
-				if !errors.Is(err, client.ErrDenied) {
-					return err
+			return reader.runRead(ctx, func(ctx context.Context) error {
+				for {
+					err := describeChanges(ctx, session, key, changes)
+					if !errors.Is(err, client.ErrDenied) {
+						return err
+					}
+					// The denial may concern a certificate, or a grant that has been given again since.
+					if permissions, err := session.GetPermissions(ctx, key); permissions&client.PermissionRead == 0 {
+						return err
+					}
 				}
-				// The denial may concern a certificate, or a grant that has been given again since.
-				if permissions, err := session.GetPermissions(ctx, key); permissions&client.PermissionRead == 0 {
-					return err
-				}
-			}
+			})
 		})
 	}
 	err := reads.Wait()

@@ -2,12 +2,14 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/core/clientcore"
 )
 
 func TestReplacedVersionPrecedesGapOfRestore(t *testing.T) {
@@ -54,4 +56,25 @@ func TestChangeIsOmittedOnlyWithoutReadPermission(t *testing.T) {
 
 	_, err = readKeyChanges(t.Context(), &onceDeniedReader{permissionErr: client.ErrDenied}, time.Minute, puts)
 	require.ErrorIs(t, err, client.ErrDenied, "a refused certificate must end the subscription")
+}
+
+// onceLimitedReader refuses the first read of metadata for the request quota.
+type onceLimitedReader struct {
+	keyReader
+	hasRefused bool
+}
+
+func (r *onceLimitedReader) GetMetadata(context.Context, string) (client.KeyMetadata, error) {
+	if !r.hasRefused {
+		r.hasRefused = true
+		return client.KeyMetadata{}, errors.Join(client.ErrRateLimited, clientcore.ErrRateLimited)
+	}
+	return client.KeyMetadata{CurrentVersion: 1}, nil
+}
+
+func TestReadOfChangedKeyWaitsForRequestQuota(t *testing.T) {
+	puts := []client.Change{{Key: "org1/default/key", Kind: client.ChangePut, Version: 1}}
+	changes, err := readKeyChanges(t.Context(), &onceLimitedReader{}, time.Minute, puts)
+	require.NoError(t, err)
+	require.Len(t, changes, 1)
 }
