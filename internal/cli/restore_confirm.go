@@ -93,8 +93,12 @@ func newListHoldsCommand() *cobra.Command {
 Each hold denies access until "heptad restore confirm --clear" ends it.`,
 		Example: "  heptad restore holds --dir org1 --root offline/root.pem",
 		Args:    cobra.NoArgs,
-	}, func(ctx context.Context, call *invocation, _ *backup.Confirmer, session *client.Session) error {
+	}, func(ctx context.Context, call *invocation, confirmer *backup.Confirmer, session *client.Session) error {
 		list, err := backup.ListHolds(ctx, session)
+		if err != nil {
+			return err
+		}
+		unsent, err := confirmer.ListUnsentWithdrawals(ctx, session, list)
 		if err != nil {
 			return err
 		}
@@ -105,8 +109,15 @@ Each hold denies access until "heptad restore confirm --clear" ends it.`,
 		if !list.IsConfirmed {
 			status = "has no access until it runs `heptad restore confirm`"
 		}
-		return call.printResult(map[string]any{"is_confirmed": list.IsConfirmed, "holds": holds},
+		if len(unsent) > 0 {
+			status = "needs no confirmation for its access"
+		}
+		err = call.printResult(map[string]any{"is_confirmed": list.IsConfirmed, "holds": holds},
 			"%s%s has %d holds, and %s.", formatTrustChanges(holds), session.GetCompany(), len(holds), status)
+		if err == nil && len(unsent) > 0 {
+			return confirmer.NewUnsentError(unsent)
+		}
+		return err
 	})
 }
 

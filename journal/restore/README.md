@@ -85,3 +85,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [2080-stale-pending-withdrawals](2080-stale-pending-withdrawals.md) | A stale `pending-withdrawals.bin` repeated lifted blocks |
 | [2081-publication-before-the-confirmation](2081-publication-before-the-confirmation.md) | The return's runbook published keys before the confirmation |
 | [2082-enter-beside-a-received-genesis-file](2082-enter-beside-a-received-genesis-file.md) | `company enter` skipped the disk beside a received genesis file |
+| [2140-a-restore-that-missed-a-return](2140-a-restore-that-missed-a-return.md) | A restore that missed a company's return undid its withdrawals |

@@ -170,6 +170,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	}
 	var pending []*wire.TrustChange
 	var diskGrants diskGrantsUpdate
+	var evidence returnEvidence
 	if source != nil {
 		if diskGrants, err = c.checkDiskGrants(source.GetReader()); err != nil {
 			return err
@@ -186,7 +187,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 				return nil
 			}
 			if options.isReturn {
-				pending, diskGrants, err = c.listMissedWithdrawals(plan)
+				pending, diskGrants, evidence, err = c.listMissedWithdrawals(plan)
 				return err
 			}
 			comparison := &diskComparison{Company: c, approved: genesis.Restore, source: source, sourceState: sourceState}
@@ -210,7 +211,7 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 			return err
 		}
 		isConfirmed := diskGrants.isObsolete && (source != nil || c.isInEverySource(plan, diskGrants.trustSequence))
-		if err := c.savePendingWithdrawals(genesis.Restore, source, isConfirmed, pending); err != nil {
+		if err := c.savePendingWithdrawals(genesis.Restore, source, isConfirmed, pending, evidence); err != nil {
 			return err
 		}
 		if err := c.updateDiskGrants(diskGrants); err != nil {

@@ -112,12 +112,18 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 	if err != nil {
 		return nil, err
 	}
+	saved, err := c.loadPendingStatement()
+	if err != nil {
+		return nil, err
+	}
 	// A company that has stayed removed since the source is confirmed without its pending withdrawals, which that source
 	// holds or has undone. The file stays, because an interrupted confirmation gives the same answer.
-	members := c.genesis.Restore.Plan.Members
-	member := members.FindMember(c.replica.Company)
-	skipsPending := list.IsConfirmed && member >= 0 && members.IsRemoved(member)
-	changes, err := c.collectChanges(ctx, cluster, list, skipsPending, options)
+	skipsPending := list.IsConfirmed && c.findRemoval(c.genesis.Restore.Plan) != nil && !saved.followsRemoval
+	unsent, err := c.ListUnsentWithdrawals(ctx, cluster, list)
+	if err != nil {
+		return nil, err
+	}
+	changes, err := c.collectChanges(ctx, cluster, list, unsent, skipsPending, options)
 	if err != nil || options.IsDryRun {
 		return changes, err
 	}
@@ -131,6 +137,9 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 		result, err := cluster.ConfirmTrust(ctx, encoded, rootSignature)
 		if err == nil {
 			err = c.saveConfirmedWithdrawals(c.genesis.ClusterID, result.Sequence, statement.Changes)
+		}
+		if errors.Is(err, client.ErrInvalid) && len(unsent) > 0 { // The cluster may have no trust record of the company.
+			return nil, fmt.Errorf("%w; %w", err, c.NewUnsentError(unsent))
 		}
 		if err != nil {
 			return nil, err
@@ -147,7 +156,8 @@ func (c *Confirmer) ConfirmTrust(ctx context.Context, cluster Cluster, options C
 }
 
 func (c *Confirmer) collectChanges(
-	ctx context.Context, cluster Cluster, list *wire.HoldList, skipsPending bool, options ConfirmOptions,
+	ctx context.Context, cluster Cluster, list *wire.HoldList, unsent []*wire.TrustChange, skipsPending bool,
+	options ConfirmOptions,
 ) ([]*wire.TrustChange, error) {
 	authorities, authorityErr := c.listAuthorities(options.AuthorityPaths)
 	pending, pendingErr := c.loadPendingWithdrawals()
@@ -163,6 +173,7 @@ func (c *Confirmer) collectChanges(
 		}
 		pending = append(pending, removals...)
 	}
+	pending = append(pending, unsent...)
 	isKnownID := map[string]bool{}
 	isCleared := func(change *wire.TrustChange) bool {
 		isKnownID[restore.ComputeHoldID(change)] = true
@@ -217,50 +228,69 @@ func (c *Company) getPendingPath() string {
 	return filepath.Join(c.directory, provisioning.PendingWithdrawalsFile)
 }
 
+// pendingStatement is the content of PendingWithdrawalsFile.
+type pendingStatement struct {
+	changes []*wire.TrustChange
+	// followsRemoval is set if changes may be from a return that a restore has missed, so that the cluster lacks them
+	// although it has the company as confirmed. The file stores it as IsConfirmation.
+	followsRemoval bool
+}
+
 func (c *Company) loadPendingWithdrawals() ([]*wire.TrustChange, error) {
+	pending, err := c.loadPendingStatement()
+	return pending.changes, err
+}
+
+func (c *Company) loadPendingStatement() (pendingStatement, error) {
 	statement := &wire.TrustStatement{}
 	encoded, err := config.ReadBoundedFile(c.getPendingPath(), membership.MaxGenesisBytes)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return pendingStatement{}, nil
 	}
 	if err := errors.Join(err, wire.DecodeBounded(encoded, statement)); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.getPendingPath(), err)
+		return pendingStatement{}, fmt.Errorf("%s: %w", c.getPendingPath(), err)
 	}
 	for _, change := range statement.Changes { // v0.4.0 saved those from a disk without a basis, also from a lock.
 		change.Basis = cmp.Or(change.Basis, wire.TrustBasis_TRUST_BASIS_UNVERIFIED)
 	}
-	return statement.Changes, nil
+	return pendingStatement{changes: statement.Changes, followsRemoval: statement.IsConfirmation}, nil
 }
 
 // loadEarlierWithdrawals returns the pending withdrawals that a further restore must keep. If its source has the
-// company as confirmed, that source already holds each one that is still in force. But an interrupted switch has
-// rewritten the file for this further restore, and may have archived the data that it came from.
+// company as confirmed, that source already holds each one that is still in force, unless followsRemoval is set.
+// But an interrupted switch has rewritten the file for this further restore, and may have archived the data that it
+// came from.
 func (c *Company) loadEarlierWithdrawals(isConfirmedInSource bool) ([]*wire.TrustChange, error) {
-	pending, err := c.loadPendingWithdrawals()
-	if len(pending) == 0 || !isConfirmedInSource {
-		return pending, err
+	pending, err := c.loadPendingStatement()
+	if len(pending.changes) == 0 || !isConfirmedInSource || pending.followsRemoval {
+		return pending.changes, err
 	}
 	if hasStarted, err := c.hasStartedSwitch(); !hasStarted {
 		return nil, err
 	}
-	return pending, nil
+	return pending.changes, nil
 }
 
 // savePendingWithdrawals keeps, for the company's confirmation, diskChanges and those in its issuer's journal, before
 // the restore archives both.
 func (c *Company) savePendingWithdrawals(
 	approved *membership.Restore, source *File, isConfirmedInSource bool, diskChanges []*wire.TrustChange,
+	evidence returnEvidence,
 ) error {
+	saved, savedErr := c.loadPendingStatement()
+	hasLaterEntry, entryErr := c.hasEntryAfterRemoval(approved.Plan)
 	earlier, earlierErr := c.loadEarlierWithdrawals(isConfirmedInSource)
 	journaled, _, err := c.readJournals(approved.Plan, source, nil)
-	if err := errors.Join(earlierErr, err); err != nil {
+	if err := errors.Join(savedErr, entryErr, earlierErr, err); err != nil {
 		return err
 	}
 	changes := slices.Concat(earlier, diskChanges, c.removeRestoredChanges(journaled, approved))
 	changes = slices.DeleteFunc(changes, func(change *wire.TrustChange) bool { return !c.awaitsConfirmation(approved, change) })
-	if len(changes) == 0 {
+	if len(changes) == 0 && evidence != returnPossible { // Otherwise DiskGrantsFile can still show a removed grant.
 		return os.RemoveAll(c.getPendingPath())
 	}
-	encoded := wire.Encode(&wire.TrustStatement{Changes: restore.CompactChanges(changes)})
+	followsRemoval := saved.followsRemoval ||
+		(c.findRemoval(approved.Plan) != nil && (evidence != returnExcluded || hasLaterEntry))
+	encoded := wire.Encode(&wire.TrustStatement{Changes: restore.CompactChanges(changes), IsConfirmation: followsRemoval})
 	return config.WriteFile(c.getPendingPath(), encoded, config.PrivateFileMode)
 }

@@ -43,25 +43,26 @@ func (c *Company) checkMissedRestore(genesis *membership.Genesis) error {
 }
 
 // listMissedWithdrawals returns the revocations and blocks on the disk of a company that has no source to compare it
-// with, and the result of readDiskGrants.
+// with, and the results of readDiskGrants and readReturnEvidence.
 func (c *Company) listMissedWithdrawals(
 	plan *membership.RestorePlan,
-) (changes []*wire.TrustChange, grants diskGrantsUpdate, err error) {
+) (changes []*wire.TrustChange, grants diskGrantsUpdate, evidence returnEvidence, err error) {
 	sequence := plan.Sequence
 	if c.hasMissedRestore(plan) {
 		sequence = 0 // That of the first missed restore's source is unknown.
 	}
 	movedName, movedErr := c.selectMovedData()
 	if movedErr != nil {
-		return nil, grants, movedErr
+		return nil, grants, evidence, movedErr
 	}
 	err = c.useDiskState(movedName, mvcc.Latest, func(disk *diskState) (err error) {
 		changes, err = c.listDiskChanges(disk, func(known mvcc.Reader) ([]*wire.TrustChange, error) {
 			revocations, _, revocationErr := state.ListLaterWithdrawals(known, sequence, plan.Members)
 			blocks, blockErr := state.ListLaterBlocks(known, c.replica.Company, sequence)
-			var grantErr error
+			var grantErr, evidenceErr error
 			grants, grantErr = c.readDiskGrants(known, sequence)
-			return append(revocations, blocks...), errors.Join(revocationErr, blockErr, grantErr)
+			evidence, evidenceErr = c.readReturnEvidence(known, plan)
+			return append(revocations, blocks...), errors.Join(revocationErr, blockErr, grantErr, evidenceErr)
 		})
 		return err
 	})
@@ -69,9 +70,9 @@ func (c *Company) listMissedWithdrawals(
 		err = c.checkNoEarlierHistory(plan)
 	}
 	if err != nil && !errors.Is(err, datadir.ErrEmptyDirectory) {
-		return nil, grants, fmt.Errorf(
+		return nil, grants, evidence, fmt.Errorf(
 			"read the withdrawals of trust in %s (to continue without them, move it elsewhere): %w",
 			c.replica.DataDirectory, err)
 	}
-	return changes, grants, nil
+	return changes, grants, evidence, nil
 }
