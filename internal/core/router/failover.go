@@ -69,7 +69,7 @@ func (c *memberChannel) resetRoute(p *path, roundTrip time.Duration) {
 	c.routeState = routeState{current: p, roundTrip: roundTrip, arrivalTime: c.router.now, pollDelay: minPollDelay}
 	c.windowBytes = initialWindowBytes
 	for _, other := range c.paths {
-		other.isTried, other.probeState = false, probeState{}
+		other.isTried, other.hasMissedEcho, other.probeState = false, false, probeState{}
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *memberChannel) applyEcho() {
 	}
 	c.silenceTime = c.awaited.sendTime
 	for _, p := range c.paths {
-		p.isTried = false
+		p.isTried, p.hasMissedEcho = false, false
 	}
 	consistentDelay := min(delay, c.lastDelay)
 	c.lastDelay = delay

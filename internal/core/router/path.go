@@ -27,6 +27,8 @@ type path struct {
 	// isRegained reports a new link or connection since isTried was set. regainTime is when that last cleared isTried.
 	isRegained bool
 	regainTime time.Time
+	// hasMissedEcho reports that the channel has left this path for a late echo, and has had no echo since.
+	hasMissedEcho bool
 
 	penalty        time.Duration
 	penaltyEndTime time.Time

@@ -91,7 +91,8 @@ func (c *memberChannel) compareGateways(isLate bool) {
 			return
 		}
 		if isLate && c.hasOvertakenEcho(p) {
-			c.failOver(p)
+			c.current.hasMissedEcho = true
+			c.failOver(c.chooseFailoverTarget(p))
 			return
 		}
 		if c.isUploadSlow() && c.moveSlowUpload(p) {
@@ -103,6 +104,20 @@ func (c *memberChannel) compareGateways(isLate bool) {
 	for _, p := range reachable {
 		c.sendProbeIfDue(p)
 	}
+}
+
+// chooseFailoverTarget takes the path whose probe has overtaken the awaited echo. If that has missed an echo too, it
+// prefers any other with an answered probe, because penalties do not tell the gateways apart once all have one.
+func (c *memberChannel) chooseFailoverTarget(overtaking *path) *path {
+	if !overtaking.hasMissedEcho {
+		return overtaking
+	}
+	for _, p := range c.listCandidates() {
+		if !p.hasMissedEcho && p.gateway.canReach(c.member) && p.hasAnswerSince(c.awaited.sendTime) {
+			return p
+		}
+	}
+	return overtaking
 }
 
 // shouldProbeOwnRoute reports a channel without another gateway. A probe that overtakes the awaited echo shows that its

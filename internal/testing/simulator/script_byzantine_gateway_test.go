@@ -359,3 +359,34 @@ func TestGatewaysThatDelayReadsCannotExhaustTheRateQuota(t *testing.T) {
 	s.clients[0] = s.clients[1]
 	require.NoError(t, s.RunFor(10*time.Second))
 }
+
+func passOnlyProbes(_ *hostConnection, packet channel.Packet, _ direction) bool {
+	return !isStreamRecord(packet)
+}
+
+// The quorum needs one member whose handshakes every gateway has refused, as for a replica that is starting.
+func TestChannelWithOnlyPenalizedGatewaysLeavesTwoThatPassOnlyProbes(t *testing.T) {
+	t.Parallel()
+	const member = 4
+	s := startGatewayCluster(t, buildGatewayOptions())
+	setTamper := func(targets []*gatewayMachine, tamper tamperFunc) {
+		for _, target := range targets {
+			target.tamper = tamper
+		}
+	}
+	s.Kill(5)
+	s.Kill(6)
+	setTamper(s.listGateways(), restrictToMembers(1<<member, closeRoutes))
+	read := s.Get(0)
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.Nil(t, read.Result)
+	setTamper(s.gateways, nil)
+	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return read.Result != nil }))
+
+	const detour = 5 * time.Millisecond // The probes through the Byzantine gateways are the fastest.
+	setTamper(s.listGateways(), buildDelay(detour, detour))
+	setTamper(s.gateways, restrictToMembers(1<<member, passOnlyProbes))
+	failoverCount := s.clients[0].router.GetStatistics().FailoverCount
+	require.Less(t, measureRequests(t, s, 50*time.Millisecond).longestRead, 3*time.Second)
+	require.Equal(t, uint64(2), s.clients[0].router.GetStatistics().FailoverCount-failoverCount)
+}
