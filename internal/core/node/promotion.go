@@ -1,15 +1,21 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/consensus"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// promotionMarkInterval is how often a candidate records its head. A voter must have executed the head before the last.
-const promotionMarkInterval = 2 * time.Second
+const (
+	// promotionSettleDelay lets every connected voter replace a status from before an outage.
+	promotionSettleDelay = 2 * consensus.IdleStatusInterval
+	// promotionTargetTimeout is how long the voters have to report a target block, before a later one replaces it.
+	promotionTargetTimeout = 4 * time.Second
+)
 
 // promotionLists holds the member lists that a candidate compares before it sends its first INSTALL-KEYS (M9).
 type promotionLists struct {
@@ -21,20 +27,9 @@ type promotionLists struct {
 	// jointlyPromoted also promotes the candidates with lower indexes. Of those that send their commands at the same
 	// time, the last has thus checked the result of all.
 	jointlyPromoted *membership.MemberList
-	// markedSequence was the candidate's head at markTime, and requiredSequence at the mark before.
-	requiredSequence, markedSequence uint64
-	markTime                         time.Time
-}
-
-// advanceMark returns the block that a voter must have executed to count as following the log.
-func (p *promotionLists) advanceMark(headSequence uint64, now time.Time) uint64 {
-	if elapsed := now.Sub(p.markTime); elapsed >= promotionMarkInterval {
-		p.requiredSequence, p.markedSequence, p.markTime = p.markedSequence, headSequence, now
-		if elapsed >= 2*promotionMarkInterval { // There is no recent mark.
-			p.requiredSequence = headSequence
-		}
-	}
-	return p.requiredSequence
+	// Enough voters have reported the epoch since readyTime. targetSequence was the cluster's head at targetTime.
+	readyTime, targetTime time.Time
+	targetSequence        uint64
 }
 
 // buildPromotionLists requires that this replica is a candidate in the list to which memberListSteps leads.
@@ -80,8 +75,24 @@ func (n *Node) isPromotionPremature() bool {
 			return true
 		}
 	}
+	lists := n.promotion
+	if n.lacksFollowingVoters(0) {
+		lists.readyTime, lists.targetTime = time.Time{}, time.Time{}
+		return true
+	}
+	if lists.readyTime = cmp.Or(lists.readyTime, n.clock.Now); !n.clock.IsDue(lists.readyTime.Add(promotionSettleDelay)) {
+		return true
+	}
+	if n.clock.Now.Sub(lists.targetTime) >= promotionTargetTimeout {
+		lists.targetSequence = max(n.execution.head.Sequence, n.fetcher.GetConfirmedSequence())
+		lists.targetTime = n.clock.Now
+	}
+	return n.lacksFollowingVoters(lists.targetSequence)
+}
+
+// lacksFollowingVoters counts the voters that report the replica's epoch, and have executed requiredSequence.
+func (n *Node) lacksFollowingVoters(requiredSequence uint64) bool {
 	var following []int
-	requiredSequence := n.promotion.advanceMark(n.execution.head.Sequence, n.clock.Now)
 	for member, status := range n.core.GetCountedStatuses() {
 		isCurrent := status.GetIsSynchronized() && !status.IsDiskInDoubt && status.Epoch >= n.getEpoch().Number
 		if isCurrent && status.ExecutedSequence >= requiredSequence && n.promotion.promoted.IsVoter(member) {

@@ -133,6 +133,32 @@ func TestM9CandidateCountsNoVoterThatReachesOnlyTheCandidate(t *testing.T) {
 	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
 }
 
+func TestM9CandidateThatWasCutOffCountsNoStalledVoter(t *testing.T) {
+	t.Parallel()
+	const added = 7
+	s, connectCandidate := addCandidates(t, 7, 1, 6)
+	isIsolated := func(member int) bool { return member == 4 || member == 5 }
+	isCandidateCutOff, arePeersCutOff := false, false
+	_, heal := dropMessages(s, func(packet Packet) bool {
+		if packet.From == added || packet.To == added {
+			return isCandidateCutOff || !arePeersCutOff && (isIsolated(packet.From) || isIsolated(packet.To))
+		}
+		return arePeersCutOff && isIsolated(packet.From) != isIsolated(packet.To)
+	})
+	connectCandidate(added)
+	require.NoError(t, s.RunFor(time.Second))
+	isCandidateCutOff = true
+	require.NoError(t, s.RunFor(time.Second))
+	arePeersCutOff = true
+	requireSavedPut(t, s, 0)
+	require.NoError(t, s.RunFor(4*time.Second))
+	isCandidateCutOff = false
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.True(t, s.ledger.getLatestEpoch().IsCandidate(added), "M9 violated")
+	heal()
+	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+}
+
 func TestM9FaultyMembersCannotBlockTheirOwnReplacement(t *testing.T) {
 	t.Parallel()
 	s := startClusterWithSpare(t, 7)
