@@ -39,7 +39,8 @@ func TestCutoffEndsOnlyEarlierEnrollments(t *testing.T) {
 func TestCutoffEndsOnlyEarlierOperators(t *testing.T) {
 	c := startCluster(t)
 	createOperator := func(name string, age time.Duration) *client.Session {
-		validity := pki.NewValidity(time.Now().Add(-age), age+time.Hour, provisioning.MaxCreationSpread)
+		// A shorter lifetime than the backdating would make the session renew the certificate at once.
+		validity := pki.NewValidity(time.Now().Add(-age), 3*provisioning.MaxCreationSpread, provisioning.MaxCreationSpread)
 		pair, err := c.Companies[0].Root.IssueKeyPair(pki.RoleOperator, name, c.Companies[0].GenerateKey(), validity)
 		require.NoError(t, err)
 		return c.openSession(0, client.Credential{PrivateKey: pair.PrivateKey, Chain: pair.Chain.Certificates})
