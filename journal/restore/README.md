@@ -86,3 +86,5 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [2081-publication-before-the-confirmation](2081-publication-before-the-confirmation.md) | The return's runbook published keys before the confirmation |
 | [2082-enter-beside-a-received-genesis-file](2082-enter-beside-a-received-genesis-file.md) | `company enter` skipped the disk beside a received genesis file |
 | [2140-a-restore-that-missed-a-return](2140-a-restore-that-missed-a-return.md) | A restore that missed a company's return undid its withdrawals |
+| [2170-later-grants-after-a-missed-return](2170-later-grants-after-a-missed-return.md) | After a missed return, `restore confirm` removes later grants (open) |
+| [2171-first-return-taken-for-a-missed-one](2171-first-return-taken-for-a-missed-one.md) | A first return is taken for a missed one (open) |
