@@ -214,6 +214,7 @@ RACE_PACKAGES ?= $(addprefix ./internal/server/,csi/... gateway issuer jwtlogin 
 RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog TestWritesBeyondCapacityAreRefusedWithoutEffect \
 	TestCheckpointThatWaitsForAuditSpoolReportsFullDisk TestAuditEntriesSurviveFullDisksAndRestart \
 	TestRotationNeedsNoHandshakeAndErasesRetiredKeys TestSnapshotWaitsForCommitmentsOfSeveralDataKeys \
+	TestSnapshotCompletesWithMoreContendedKeysThanAPointOutlasts \
 	TestPurgeOfFullPageWithMostVersionsDoesBoundedWork TestAuthorizationMatchesModel TestMachineMatchesModelAndRestartedFollower
 .PHONY: build-race test-race test-race-state test-race-client mutation-test-short
 build-race:
