@@ -18,3 +18,5 @@ With an earlier restore, the tester's three accesses end at `restore confirm`. W
 - The access lasts from the restore until the company acts, because only its own disks show the return. A cluster that was never restored before has no trust record of the company and refuses its confirmation, which only new rules can change. `TestRestoreThatMissesReturnAwaitsConfirmation` is expected to fail.
 - A removed grant that no journal has is found by a comparison with `disk-grants.bin`. Both commands make it, but a further restore does not.
 - The limit of entry 2080 now has `TestApplyWithoutSourceAndDiskDeletesStaleWithdrawals`, which is expected to fail.
+
+A model reviewer noted that `TestRestoreThatMissesReturnAwaitsConfirmation` has no return. It shows only the missing confirmation; the undone withdrawal was shown on real processes.

@@ -6,5 +6,5 @@
 
 **Fix.** The operators last 90 days, so no renewal is due, as with `company create-operator`. The assertions are unchanged, and the test passes with that sleep.
 
-**The race run of the client** is in CI again, beside the steps that need few cores. It omits two tests that `make test` runs. `TestSnapshotCompletesWithMoreContendedKeysThanAPointOutlasts` reached its minute under the detector in two of three runs on a loaded machine,
+**The race run of the client** is in CI again, beside the steps that need few cores. It omits two more tests that `make test` runs. `TestSnapshotCompletesWithMoreContendedKeysThanAPointOutlasts` reached its minute under the detector in two of three runs on a loaded machine,
 and `TestSnapshotWaitsForCommitmentsOfSeveralDataKeys` had timed out once before (1754).

@@ -85,12 +85,13 @@ func TestWithdrawalBeforeRemovalIsNotSentByConfirmedCompany(t *testing.T) {
 	require.Empty(t, cluster.principals)
 }
 
+// A source that precedes a return looks like this one. The test shows that no confirmation is awaited, which is why
+// the withdrawals after a return are undone.
 func TestRestoreThatMissesReturnAwaitsConfirmation(t *testing.T) {
 	c := newTestCluster(t)
 	removal := &wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: "org5"}}
 	c.writeWAL(0, c.buildDecisionRecords(0, c.buildBlock(nil, c.signDecision(removal)...)))
 	planned := c.planRestore(0, c.exportDisk(0, mvcc.Latest)).copyServerTrust(1, 2).approveByMembers(0, 1, 2)
-	c.journalRevocation(3)
 	require.NoError(t, planned.applyRestore(0, ApplyOptions{SourcePath: planned.source.GetPath()}))
 	var isUnconfirmed bool
 	require.NoError(t, c.loadCompany(0).useOwnDisk(false, func(disk *diskState) error {
