@@ -16,3 +16,6 @@ A longer timeout for such a return was rejected without a trial, because it woul
 **Cost.** A channel whose correct gateway has failed briefly can try each other one that answers probes before it returns there.
 
 **Limits.** While all gateways have a penalty, each Byzantine one still costs 1 to 2 s. Any echo clears the record of missed ones, and gateways that pass an occasional echo to exploit that were not tested.
+
+**On real processes** (a model tester, `final-1`, with three clusters on six cores). Two replicas were down, each of the host's gateways had stalled once, and two gateways lied. If they passed only probes, the slowest put and get took 6.95 s in 22 rounds, against 14.9 s in 11 rounds without this fix.
+If they also passed the first 30 ms of records, it took 10.9 s once in 29 rounds. That is open, and no fix was tried.
