@@ -27,7 +27,7 @@ type promotionLists struct {
 	// jointlyPromoted also promotes the candidates with lower indexes. Of those that send their commands at the same
 	// time, the last has thus checked the result of all.
 	jointlyPromoted *membership.MemberList
-	// Enough voters have reported the epoch since readyTime. targetSequence was the cluster's head at targetTime.
+	// Enough voters have been connected since readyTime. targetSequence was the cluster's head at targetTime.
 	readyTime, targetTime time.Time
 	targetSequence        uint64
 }
@@ -76,7 +76,7 @@ func (n *Node) isPromotionPremature() bool {
 		}
 	}
 	lists := n.promotion
-	if n.lacksFollowingVoters(0) {
+	if n.lacksFollowingVoters(0, 0) { // A new epoch must not restart the delay, because one company can cause many.
 		lists.readyTime, lists.targetTime = time.Time{}, time.Time{}
 		return true
 	}
@@ -87,14 +87,14 @@ func (n *Node) isPromotionPremature() bool {
 		lists.targetSequence = max(n.execution.head.Sequence, n.fetcher.GetConfirmedSequence())
 		lists.targetTime = n.clock.Now
 	}
-	return n.lacksFollowingVoters(lists.targetSequence)
+	return n.lacksFollowingVoters(n.getEpoch().Number, lists.targetSequence)
 }
 
-// lacksFollowingVoters counts the voters that report the replica's epoch, and have executed requiredSequence.
-func (n *Node) lacksFollowingVoters(requiredSequence uint64) bool {
+// lacksFollowingVoters counts the voters that report requiredEpoch, and have executed requiredSequence.
+func (n *Node) lacksFollowingVoters(requiredEpoch, requiredSequence uint64) bool {
 	var following []int
 	for member, status := range n.core.GetCountedStatuses() {
-		isCurrent := status.GetIsSynchronized() && !status.IsDiskInDoubt && status.Epoch >= n.getEpoch().Number
+		isCurrent := status.GetIsSynchronized() && !status.IsDiskInDoubt && status.Epoch >= requiredEpoch
 		if isCurrent && status.ExecutedSequence >= requiredSequence && n.promotion.promoted.IsVoter(member) {
 			following = append(following, member)
 		}

@@ -159,6 +159,22 @@ func TestM9CandidateThatWasCutOffCountsNoStalledVoter(t *testing.T) {
 	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
 }
 
+// Statuses reach the candidate after each epoch's start, so its voters seem to lag for a moment.
+func TestM9FrequentRotationsDoNotBlockPromotion(t *testing.T) {
+	t.Parallel()
+	const added = 4
+	s, connectCandidate := addCandidates(t, 4, 1, -1)
+	dropMessages(s, func(packet Packet) bool {
+		return packet.To == added && packet.From >= 2 && s.now%(300*time.Millisecond) < 150*time.Millisecond
+	})
+	connectCandidate(added)
+	for start := s.now; !s.ledger.getLatestEpoch().IsVoter(added); {
+		require.Less(t, s.now-start, 5*time.Second, "the candidate is not promoted")
+		rotateKeys(t, s, 0)
+		require.NoError(t, s.RunFor(100*time.Millisecond))
+	}
+}
+
 func TestM9FaultyMembersCannotBlockTheirOwnReplacement(t *testing.T) {
 	t.Parallel()
 	s := startClusterWithSpare(t, 7)
