@@ -4,8 +4,10 @@ Found among the simulator's new seeds. It is a regression of 2017.
 
 **Cause.** A Byzantine member's twins started several epochs a second. After each, the voters' statuses named the previous epoch for a moment, which restarted the candidate's delay of 500 ms.
 
-**Fix.** The delay depends only on enough voters being connected and synchronized. The final check still requires the epoch and the target block.
+**Failed attempt.** I let the delay ignore epochs. A model reviewer showed by reading that statuses of an earlier epoch, from before an outage, would then let it elapse, which reopens 2017.
 
-**Test.** `TestM9FrequentRotationsDoNotBlockPromotion` fails without the fix, and the three seeds pass with it. No model tester has tried it.
+**Fix.** The delay starts once enough voters report the candidate's epoch, as before, and continues while they report at least that one.
 
-**Cost.** Statuses from before an outage that closes no connection can now keep the delay from restarting, so the target can be up to 4 s old.
+**Test.** `TestM9FrequentRotationsDoNotBlockPromotion` fails without the fix, and the three seeds pass with it. No test has the reviewer's schedule, and no model tester has tried the fix.
+
+**Cost.** None.

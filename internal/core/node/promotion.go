@@ -27,9 +27,9 @@ type promotionLists struct {
 	// jointlyPromoted also promotes the candidates with lower indexes. Of those that send their commands at the same
 	// time, the last has thus checked the result of all.
 	jointlyPromoted *membership.MemberList
-	// Enough voters have been connected since readyTime. targetSequence was the cluster's head at targetTime.
-	readyTime, targetTime time.Time
-	targetSequence        uint64
+	// Enough voters have reported readyEpoch since readyTime. targetSequence was the cluster's head at targetTime.
+	readyTime, targetTime      time.Time
+	readyEpoch, targetSequence uint64
 }
 
 // buildPromotionLists requires that this replica is a candidate in the list to which memberListSteps leads.
@@ -76,7 +76,10 @@ func (n *Node) isPromotionPremature() bool {
 		}
 	}
 	lists := n.promotion
-	if n.lacksFollowingVoters(0, 0) { // A new epoch must not restart the delay, because one company can cause many.
+	if lists.readyTime.IsZero() { // A later epoch must not restart the delay, because one company can cause many.
+		lists.readyEpoch = n.getEpoch().Number
+	}
+	if n.lacksFollowingVoters(lists.readyEpoch, 0) {
 		lists.readyTime, lists.targetTime = time.Time{}, time.Time{}
 		return true
 	}

@@ -12,6 +12,6 @@ import (
 func TestRebuildingReplicaOfRestoredClusterAcceptsCorrectPeers(t *testing.T) {
 	t.Parallel()
 	failure := RunSeed(DrawOptions(3200012935)).Failure
-	knownbugtest.ExpectFailure(t, `r0: is_byzantine=false is_faulty=false epoch=0 view=0 committed=0`,
-		func(t require.TestingT) { require.True(t, failure == nil, "%v", failure) })
+	const pattern = `timeout while waiting for a receipt.* r0: \S+ is_faulty=false epoch=0 [^:]* is_recovering=true`
+	knownbugtest.ExpectFailure(t, pattern, func(t require.TestingT) { require.True(t, failure == nil, "%v", failure) })
 }
