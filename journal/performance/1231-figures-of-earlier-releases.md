@@ -59,7 +59,7 @@ The bursts have 10,000 hosts, each of which reads a secret. These are single run
 | T18 | 1,000,000 idle watches cost a replica <= 0.05 cores | 200,000 on 2,000 otherwise silent hosts cost 0.04 cores | Not measured at that size |
 | T19 | Logins at once all succeed, at >= 90% of the paced rate | All, at 180 and 197 a second in two runs; paced, 140 | Met |
 | T19 | The same for hosts with certificates | All, at 104 and 172 a second in two runs; paced, 99 with less CPU time | All succeed; the ratio is not established |
-| T19 | The same for data key fetches | Paced: all, at 1,457 a second. At once: 6,585 within 2 minutes | [Missed](../../README.md#known-issues) |
+| T19 | The same for data key fetches | Paced: all, at 1,457 a second. At once: 6,585 within 2 minutes | [Missed](../../docs/known-issues.md) |
 | T21 | A page of 500 names takes <= 2 lone gets | 1.0 to 1.6, on all cores | Met |
 
 ## Known limits

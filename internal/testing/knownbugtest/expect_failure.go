@@ -44,7 +44,7 @@ func ExpectFailure(t testing.TB, failurePattern string, check func(t require.Tes
 	group.Go(func() { check(&recorder) })
 	group.Wait()
 	if len(recorder.messages) == 0 {
-		t.Errorf("%s is expected to fail, but passes: remove ExpectFailure and its row in README.md", t.Name())
+		t.Errorf("%s is expected to fail, but passes: remove ExpectFailure and its row in docs/known-issues.md", t.Name())
 	}
 	for _, message := range recorder.messages {
 		if failure := normalizeMessage(message); expectedFailure.MatchString(failure) {

@@ -18,7 +18,6 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			}
 		}
 	})
-	_, section, hasSection := strings.Cut(readPage(t, "../README.md"), "\n## Known issues\n")
-	require.True(t, hasSection, "README.md has no section of known issues")
-	require.ElementsMatch(t, expectedNames, regexp.MustCompile(`\b[Tt]est[A-Z]\w+`).FindAllString(section, -1))
+	page := readPage(t, "known-issues.md")
+	require.ElementsMatch(t, expectedNames, regexp.MustCompile(`\b[Tt]est[A-Z]\w+`).FindAllString(page, -1))
 }
