@@ -116,6 +116,11 @@ func TestLogsOfFourthReleaseReplayToTheirDigestsAndAnswers(t *testing.T) {
 	replayRecordedLogs(t, "testdata/released-4-logs.gob.zst")
 }
 
+// v0.5.0 executed these logs of its own tests under revision 4, and answered their queries in the same way.
+func TestLogsOfFifthReleaseReplayToTheirDigestsAndAnswers(t *testing.T) {
+	replayRecordedLogs(t, "testdata/released-5-logs.gob.zst")
+}
+
 func replayRecordedLogs(t *testing.T, path string) {
 	file, err := os.Open(path)
 	require.NoError(t, err)

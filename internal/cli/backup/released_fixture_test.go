@@ -41,9 +41,9 @@ type releasedFixture struct {
 	}
 }
 
-// forEachRelease runs check with the files of v0.1.0, v0.2.0, v0.3.0 and v0.4.0.
+// forEachRelease runs check with the files of v0.1.0 to v0.5.0.
 func forEachRelease(t *testing.T, check func(t *testing.T, f releasedFixture)) {
-	for _, name := range []string{"released-1", "released-2", "released-3", "released-4"} {
+	for _, name := range []string{"released-1", "released-2", "released-3", "released-4", "released-5"} {
 		t.Run(name, func(t *testing.T) { check(t, loadReleasedFixture(t, name)) })
 	}
 }
@@ -105,7 +105,7 @@ func TestReleasedWALReplaysToItsResultsAndDigest(t *testing.T) {
 		}))
 		require.Equal(t, f.expected.Results, actual)
 
-		// All WALs but the third end with one locked block, which expected.Disk includes.
+		// Most WALs end with one locked block, which expected.Disk includes.
 		expectedSequences := []uint64{f.expected.Disk.Sequence - 1, f.expected.Disk.Sequence}
 		if f.expected.HasNoLockedBlock {
 			expectedSequences = []uint64{f.expected.Disk.Sequence, 0}
@@ -209,7 +209,9 @@ func TestReleasedAuditLogsOpenWhole(t *testing.T) {
 }
 
 func TestReleasedBlocksKeepTheirRulesRevision(t *testing.T) {
-	revisions := map[string]rules.Revision{"released-1": 0, "released-2": 1, "released-3": 2, "released-4": 3}
+	revisions := map[string]rules.Revision{
+		"released-1": 0, "released-2": 1, "released-3": 2, "released-4": 3, "released-5": 4,
+	}
 	for name, expected := range revisions {
 		f, blockCount := loadReleasedFixture(t, name), 0
 		checkBlocks := func(directory *datadir.Directory, _ *kvstore.Store) error {
@@ -235,7 +237,7 @@ func TestReleasedBlocksKeepTheirRulesRevision(t *testing.T) {
 // In the restore of v0.2.0, the lost history removed one company and replaced another's root. In that of v0.3.0,
 // the approvals list revocations, a removed grant, a block and a suspension.
 func TestReleasedRestoreYieldsItsDigest(t *testing.T) {
-	for _, name := range []string{"released-2-restore", "released-3-restore", "released-4-restore"} {
+	for _, name := range []string{"released-2-restore", "released-3-restore", "released-4-restore", "released-5-restore"} {
 		t.Run(name, func(t *testing.T) { requireSameRestore(t, "testdata/"+name+"/") })
 	}
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// v0.2.0 to v0.4.0 wrote these directories. They tie tokens to the original files, so a copy shows only
+// v0.2.0 to v0.5.0 wrote these directories. They tie tokens to the original files, so a copy shows only
 // the position.
 func TestReleasedIssuerDirectoriesKeepTheirPositions(t *testing.T) {
-	for _, name := range []string{"released-2", "released-3", "released-4"} {
+	for _, name := range []string{"released-2", "released-3", "released-4", "released-5"} {
 		t.Run(name, func(t *testing.T) { requireReleasedPosition(t, name) })
 	}
 }
