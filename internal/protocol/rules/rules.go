@@ -18,13 +18,14 @@ const (
 	Revision1 Revision = 1 // v0.2.0
 	Revision2 Revision = 2 // v0.3.0
 	Revision3 Revision = 3 // v0.4.0
-	Revision4 Revision = 4
+	Revision4 Revision = 4 // v0.5.0
+	Revision5 Revision = 5
 
 	// Base is the revision of a cluster whose genesis record names none, until q companies switch on a later one. It
 	// never changes.
 	Base = Revision3
 	// Current is the highest revision that this build executes.
-	Current = Revision4
+	Current = Revision5
 )
 
 // Feature is a change to execution. Its value is the first revision that has it.
@@ -173,6 +174,9 @@ const (
 	// RootSignedCutoffs: only an operator that the root has signed itself sets a cutoff of operators.
 	RootSignedCutoffs = Feature(Revision4)
 )
+
+// ProtocolVersion3 is the only feature of Revision5. It gates all changes of that revision, which CHANGELOG.md lists.
+const ProtocolVersion3 = Feature(Revision5)
 
 // Has reports whether the revision includes feature.
 func (r Revision) Has(feature Feature) bool { return r >= Revision(feature) }
