@@ -37,20 +37,32 @@ type ReadDecoder struct {
 
 // Decode returns a read that aliases encoded, and is valid until the next call.
 func (d *ReadDecoder) Decode(encoded []byte) (*Read, error) {
-	const queryField, getField, dataKeyStatusField = 2, 1, 6
+	const queryField = 2
 	d.read = Read{}
 	if query, hasQuery := findBytesField(encoded, queryField); hasQuery {
-		d.query, d.read.Query = Query{}, &d.query
-		switch field, _, _ := protowire.ConsumeTag(query); field {
-		case getField:
-			d.get = GetQuery{}
-			d.query.Kind, d.getKind.Get = &d.getKind, &d.get
-		case dataKeyStatusField:
-			d.status = DataKeyStatusQuery{}
-			d.query.Kind, d.statusKind.DataKeyStatus = &d.statusKind, &d.status
-		}
+		d.read.Query = d.resetQuery(query)
 	}
 	return &d.read, DecodeBounded(encoded, &d.read)
+}
+
+// DecodeQuery is Decode for a Query.
+func (d *ReadDecoder) DecodeQuery(encoded []byte) (*Query, error) {
+	return &d.query, DecodeBounded(encoded, d.resetQuery(encoded))
+}
+
+// resetQuery returns an empty query with the kind that encoded begins with, if that is a frequent one.
+func (d *ReadDecoder) resetQuery(encoded []byte) *Query {
+	const getField, dataKeyStatusField = 1, 6
+	d.query = Query{}
+	switch field, _, _ := protowire.ConsumeTag(encoded); field {
+	case getField:
+		d.get = GetQuery{}
+		d.query.Kind, d.getKind.Get = &d.getKind, &d.get
+	case dataKeyStatusField:
+		d.status = DataKeyStatusQuery{}
+		d.query.Kind, d.statusKind.DataKeyStatus = &d.statusKind, &d.status
+	}
+	return &d.query
 }
 
 // NewGetQuery takes one allocation.

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state"
@@ -299,13 +300,21 @@ func (s *Server) ListConnections() []*Connection {
 
 // GetIdentity returns nil for a session that is not open or has lapsed.
 func (c *Connection) GetIdentity(session uint32, now time.Time) *membership.Identity {
+	if reader := c.findReader(session, now); reader != nil {
+		return reader.Identity
+	}
+	return nil
+}
+
+// findReader returns nil for a session that is not open or has expired.
+func (c *Connection) findReader(session uint32, now time.Time) *evaluation.Reader {
 	c.mutex.Lock()
-	identity := c.sessions.findIdentity(session)
+	reader := c.sessions.findReader(session)
 	c.mutex.Unlock()
-	if identity == nil || now.After(identity.NotAfter) {
+	if !evaluation.IsOpen(reader, now) {
 		return nil
 	}
-	return identity
+	return reader
 }
 
 // GetSubscriptionQuota returns that of the connection's identity.

@@ -27,15 +27,15 @@ func TestCostlyReadsOfUnmarkedFrameTakeTurns(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			defer f.runJobs()
 			client := f.connectClient(f.Companies[0].Operator)
-			f.auditedReaders = nil
+			f.node.queryCount = 0
 			client.queueMessage(wrapFrame(client.buildFrame(slices.Repeat([]*wire.Read{{Session: 1, Query: query}}, 12)...)))
 			worker := &Worker{}
 			require.True(t, f.server.RunNextJob(worker, f.now))
-			require.Empty(t, f.auditedReaders)
+			require.Zero(t, f.node.queryCount)
 			require.True(t, f.server.RunNextJob(worker, f.now))
 			require.Same(t, client.connection.account.getFlow(newBulkReads), worker.lastFlow)
-			require.Positive(t, len(f.auditedReaders))
-			require.LessOrEqual(t, len(f.auditedReaders), 2, "queries of 1,000 records in one job")
+			require.Positive(t, f.node.queryCount)
+			require.LessOrEqual(t, f.node.queryCount, 2, "queries of 1,000 records in one job")
 			f.isWorkerStarted = f.server.RunNextJob(worker, f.now)
 		})
 	}

@@ -4,8 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -18,46 +17,43 @@ var errNeedsDisk = fmt.Errorf("%w: a value is not in the page cache", errTurnEnd
 
 // diskRead is a query that has missed the page cache, and is evaluated apart from the workers.
 type diskRead struct {
-	reader *membership.Identity
-	// query belongs to the evaluator's decoder, which is idle until answer or err is set.
-	query          *wire.Query
-	includesResult bool
-	company        *companyAccount
+	// query belongs to the evaluator's decoder. The whole evaluator is idle until outcome is set.
+	query   *wire.Query
+	company *companyAccount
 
-	answer *wire.ReadAnswer
-	err    error
+	outcome *evaluation.Outcome
+	err     error
 }
 
-// readState is Node.Read, but may return errNeedsDisk. The next call, which must have the same query, then has the answer.
-func (e *evaluator) readState(reader *membership.Identity, query *wire.Query, includesResult bool) (*wire.ReadAnswer, error) {
-	source, company := e.connection.server.node, e.connection.account.company
-	if finished := e.diskRead; finished != nil {
-		e.diskRead = nil
-		if finished.reader == reader {
-			return finished.answer, finished.err
-		}
+// evaluateQuery may return errNeedsDisk. The next call, which must have the same query, then has the outcome.
+func (e *evaluator) evaluateQuery(reader *evaluation.Reader, query *wire.Query) (*evaluation.Outcome, error) {
+	finished := e.diskRead
+	e.diskRead = nil
+	if finished != nil && e.request.Reader == reader {
+		return finished.outcome, finished.err
 	}
-	if e.watches != nil { // The change log is recent, so it is in memory.
-		return source.Read(reader, query, e.sequence, includesResult)
+	e.request.Reader, e.request.AllowsDisk = reader, false
+	outcome, err := e.queries.EvaluateQuery(&e.request, query)
+	if !errors.Is(err, evaluation.ErrNeedsDisk) {
+		return outcome, err
 	}
-	answer, err := source.ReadCached(reader, query, e.sequence, includesResult)
-	if !errors.Is(err, mvcc.ErrNotCached) {
-		return answer, err
-	}
+	company := e.connection.account.company
+	e.request.AllowsDisk = true
 	if company.diskReadCount.Add(1) > maxDiskReadsPerCompany {
 		company.diskReadCount.Add(-1)
-		return source.Read(reader, query, e.sequence, includesResult)
+		return e.queries.EvaluateQuery(&e.request, query)
 	}
-	e.diskRead = &diskRead{reader: reader, query: query, includesResult: includesResult, company: company}
-	return nil, errNeedsDisk
+	e.diskRead = &diskRead{query: query, company: company}
+	return outcome, errNeedsDisk
 }
 
 // startDiskRead follows errNeedsDisk. The job may run again before this returns.
 func (j *frameJob) startDiskRead() {
-	s, read, sequence, flow := j.connection.server, j.evaluator.diskRead, j.evaluator.sequence, j.getAdmittedFlow()
+	s, e, read, flow := j.connection.server, j.evaluator, j.evaluator.diskRead, j.getAdmittedFlow()
 	s.Counters.DiskReadCount.Add(1)
 	s.config.Driver.StartDiskRead(func() {
-		read.answer, read.err = s.node.Read(read.reader, read.query, sequence, read.includesResult)
+		read.outcome, read.err = e.queries.EvaluateQuery(&e.request, read.query)
+		e.queries.EndBatch()
 		read.company.diskReadCount.Add(-1)
 		s.scheduler.submitJob(j, flow, nil)
 	})

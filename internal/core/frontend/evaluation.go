@@ -1,14 +1,14 @@
 package frontend
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -16,13 +16,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// A unit of work is about a microsecond. A get counts only its namespace, if that is large.
-const (
-	// maxTurnWork covers a few of the largest namespaces, which each read may have to decode again.
-	maxTurnWork = 8 << 10
-	// queryBytesPerWork converts the share of an answer that any other query takes.
-	queryBytesPerWork = 2
-)
+// maxTurnWork, in the units of evaluation.Outcome.WorkCount, covers a few of the largest namespaces, which each read
+// may have to decode again.
+const maxTurnWork = 8 << 10
 
 // errTurnEnded reports an evaluation that must be continued in a later job.
 var errTurnEnded = errors.New("the evaluation has used its turn")
@@ -30,44 +26,42 @@ var errTurnEnded = errors.New("the evaluation has used its turn")
 // errNeedsBulkClass reports a query that may be costly, in a frame that its client has not marked as bulk.
 var errNeedsBulkClass = fmt.Errorf("%w: the rest is a bulk job", errTurnEnded)
 
-// evaluator holds the state of one evaluation, and buffers that the next one reuses.
+// evaluator holds the state of one frame's evaluation, and buffers that the next one reuses.
 type evaluator struct {
+	queries    *evaluation.Evaluator
+	request    evaluation.Request
 	connection *Connection
 	frame      *wire.ReadFrame
-	epoch      *membership.Epoch
-	sequence   uint64
 	answer     *wire.FrameAnswer
-	// usedBytes counts all work that was done, whether or not a result shows it.
-	usedBytes int
-	workCount int64
-	isBulk    bool
-	// readIndex is that of the read in progress.
-	readIndex int
+	usedBytes  int
+	// position is that of the read in progress in the answer, and readIndex its index in the frame.
+	position, readIndex int
 	// watches is the read in progress, if it is one of watches.
-	watches *watchProgress
+	watches        *evaluation.WatchProgress
+	areWatchesPaid bool
 	// diskRead, if not nil, belongs to the read in progress.
 	diskRead *diskRead
 	// updates is nil unless updates may follow the answer.
 	updates *updatePlan
 
-	// These last for one turn. admittedReader is the last one that was found to be admitted in the latest state.
-	now            time.Time
-	charges        rateCharges
-	admittedReader *membership.Identity
-	turnWatchCount int
-	turnStartWork  int64
+	// These last for one turn.
+	charges       rateCharges
+	turnWorkCount int64
 
 	decoder wire.ReadDecoder
 	reads   [][]byte
-	results [][]byte
 }
-
-var evaluators = sync.Pool{New: func() any { return &evaluator{} }}
 
 // startEvaluation prepares to answer each selected read as of sequence.
 func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Epoch, sequence uint64) (e *evaluator, err error) {
-	e = evaluators.Get().(*evaluator)
-	e.connection, e.frame, e.epoch, e.sequence, e.isBulk = c, frame, epoch, sequence, frame.IsBulk()
+	e, isReused := c.server.evaluators.Get().(*evaluator)
+	if !isReused {
+		e = &evaluator{queries: evaluation.NewEvaluator(c.server.node, c.server.config.Driver)}
+	}
+	e.connection, e.frame = c, frame
+	e.request = evaluation.Request{
+		Sequence: sequence, Epoch: epoch, IncludesResult: frame.IncludesResults, AllowsBulk: frame.IsBulk(),
+	}
 	count := 0
 	if e.reads, err = wire.SplitPacked(e.reads, frame.Reads); err == nil {
 		count, err = wire.CountSelected(frame.Selection, len(e.reads))
@@ -85,16 +79,17 @@ func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Ep
 
 // runTurn returns the answer, errTurnEnded, or node.ErrReadHeld if the epoch is ending.
 func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
-	e.now, e.admittedReader, e.turnWatchCount, e.turnStartWork = now, nil, 0, e.workCount
+	e.request.Now, e.turnWorkCount = now, 0
 	defer e.charges.settle(now)
+	defer e.queries.EndBatch()
 	s, answer := e.connection.server, e.answer
-	for position := len(e.results); position < answer.GetStatementCount(); position++ {
+	for ; e.position < answer.GetStatementCount(); e.position++ {
 		statement, result := wire.NewRefusedStatement(wire.RefusalReason_REFUSAL_REASON_SKIPPED), []byte(nil)
 		if e.usedBytes < wire.FullAnswerBytes || e.watches != nil {
-			e.readIndex = wire.GetSelectedIndex(answer.Selection, position)
-			switch read, err := e.evaluateRead(e.reads[e.readIndex]); {
+			e.readIndex = wire.GetSelectedIndex(answer.Selection, e.position)
+			switch outcome, err := e.evaluateRead(e.reads[e.readIndex]); {
 			case err == nil:
-				statement, result = wire.NewStatement(read.LastChange, read.ResultDigest), read.Result
+				statement, result = outcome.Statement, outcome.Result
 			case errors.Is(err, errTurnEnded), errors.Is(err, node.ErrReadHeld):
 				return nil, err
 			default:
@@ -102,41 +97,27 @@ func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
 				s.config.Driver.RecordRefusal(statement.GetRefusal(), err)
 			}
 		}
-		*answer.GetStatement(position), e.results, e.watches, e.diskRead = statement, append(e.results, result), nil, nil
+		*answer.GetStatement(e.position), e.watches, e.diskRead = statement, nil, nil
+		if e.frame.IncludesResults {
+			answer.Results = protowire.AppendBytes(slices.Grow(answer.Results, protowire.SizeBytes(len(result))), result)
+		}
 	}
-	if e.frame.IncludesResults {
-		answer.Results = packResults(e.results)
-	}
-	s.Counters.ReadCount.Add(uint64(len(e.results)))
+	s.Counters.ReadCount.Add(uint64(e.position))
 	return answer, nil
 }
 
-func packResults(results [][]byte) []byte {
-	byteCount := 0
-	for _, result := range results {
-		byteCount += protowire.SizeBytes(len(result))
-	}
-	packed := make([]byte, 0, byteCount)
-	for _, result := range results {
-		packed = protowire.AppendBytes(packed, result)
-	}
-	return packed
-}
-
 func (e *evaluator) release() {
+	pool := &e.connection.server.evaluators
 	clear(e.reads)
-	clear(e.results)
-	e.diskRead = nil
-	e.connection, e.frame, e.epoch, e.answer, e.watches, e.admittedReader, e.updates = nil, nil, nil, nil, nil, nil, nil
-	e.usedBytes, e.workCount, e.reads, e.results = 0, 0, e.reads[:0], e.results[:0]
-	evaluators.Put(e)
+	*e = evaluator{queries: e.queries, charges: e.charges, reads: e.reads[:0]}
+	pool.Put(e)
 }
 
-func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
+func (e *evaluator) evaluateRead(encoded []byte) (*evaluation.Outcome, error) {
 	if e.watches != nil {
 		return e.continueWatches()
 	}
-	if e.workCount-e.turnStartWork >= maxTurnWork {
+	if e.turnWorkCount >= maxTurnWork {
 		return nil, errTurnEnded
 	}
 	read, err := e.decoder.Decode(encoded)
@@ -145,102 +126,88 @@ func (e *evaluator) evaluateRead(encoded []byte) (*wire.ReadAnswer, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
 		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
-	case !e.isBulk && read.Query.GetGet() == nil && !read.Query.IsPrerequisite() && read.Query.GetHead() == nil:
-		e.isBulk = true
+	case !e.request.AllowsBulk && evaluation.IsBulk(read.Query):
+		e.request.AllowsBulk = true
 		return nil, errNeedsBulkClass
-	}
-	initialBytes := e.usedBytes
-	if e.usedBytes += operation.ComputeReservedBytes(read); read.Query == nil {
+	case read.Query == nil:
 		return e.startWatches(read)
 	}
-	reader := e.connection.GetIdentity(read.Session, e.now)
-	if reader == nil {
-		return nil, ErrNoSession
-	}
+	reader := e.FindReader(read.Session)
 	if err := e.checkRate(reader); err != nil {
+		e.usedBytes += operation.ComputeReservedBytes(read)
 		return nil, err
 	}
-	answer, err := e.runQuery(reader, read.Query, e.frame.IncludesResults)
-	if errors.Is(err, errNeedsDisk) {
-		e.usedBytes = initialBytes
+	outcome, err := e.evaluateQuery(reader, read.Query)
+	e.addWork(outcome)
+	if err != nil {
 		return nil, err
 	}
-	if read.Query.GetGet() == nil {
-		e.workCount += int64(e.usedBytes-initialBytes) / queryBytesPerWork
+	if outcome.RateCost > 0 && !e.connection.isReadPaid(e.frame.Number, e.readIndex, true) {
+		e.chargeReader(reader, outcome.RateCost)
 	}
-	if err == nil && !answer.IsReaderRevoked { // A revoked reader no longer speaks for its company.
-		if !e.connection.isReadPaid(e.frame.Number, e.readIndex, true) {
-			e.chargeReader(reader, computeRateCost(read.Query))
-		}
-		e.connection.server.config.Driver.RecordRead(e.now, reader, read.Query, answer)
-		if e.frame.IncludesResults && !isRejected(answer) {
-			e.connection.server.keyHints.recordRead(e.connection, read.Query)
-		}
-		// An update would tell a reader without access when the key is written.
-		if get := read.Query.GetGet(); e.updates != nil && get != nil && !isRejected(answer) {
-			e.updates.addGet(e.connection.server.node.GetServingState().PreparedWrites, e.sequence, e.readIndex, get.Key)
-		}
+	if e.frame.IncludesResults && outcome.IsAuthorized {
+		e.connection.server.keyHints.recordRead(e.connection, read.Query)
 	}
-	return answer, err
+	if e.updates != nil {
+		e.updates.addGet(e.queries, e.request.Sequence, e.readIndex)
+	}
+	return outcome, nil
 }
 
-// checkRate returns ErrRateLimited if the read in progress has yet to be charged, and reader's company cannot pay.
-func (e *evaluator) checkRate(reader *membership.Identity) error {
+func (e *evaluator) addWork(outcome *evaluation.Outcome) {
+	e.usedBytes += outcome.UsedBytes
+	e.turnWorkCount += outcome.WorkCount
+}
+
+func (e *evaluator) startWatches(read *wire.Read) (*evaluation.Outcome, error) {
+	// The rate is checked once, so that a read of more watches than the bucket holds can pass too.
+	for _, watch := range read.WatchReads[:min(len(read.WatchReads), wire.MaxWatchReadCount)] {
+		if err := e.checkRate(e.FindReader(watch.GetSession())); err != nil {
+			e.usedBytes += operation.ComputeReservedBytes(read)
+			return nil, err
+		}
+	}
+	e.areWatchesPaid = e.connection.isReadPaid(e.frame.Number, e.readIndex, true)
+	e.watches = evaluation.NewWatchProgress(read.WatchReads, read.ThroughSequence, e)
+	return e.continueWatches()
+}
+
+func (e *evaluator) continueWatches() (*evaluation.Outcome, error) {
+	outcome, err := e.queries.EvaluateWatches(&e.request, e.watches)
+	e.addWork(outcome)
+	if errors.Is(err, evaluation.ErrWatchesUnfinished) {
+		return nil, errTurnEnded
+	}
+	return outcome, err
+}
+
+// FindReader implements evaluation.WatchSessions.
+func (e *evaluator) FindReader(session uint32) *evaluation.Reader {
+	return e.connection.findReader(session, e.request.Now)
+}
+
+// ChargeWatch implements evaluation.WatchSessions.
+func (e *evaluator) ChargeWatch(reader *evaluation.Reader) {
+	if !e.areWatchesPaid {
+		e.chargeReader(reader, 1)
+	}
+}
+
+// checkRate returns ErrRateLimited if the read in progress has yet to be charged, and the company of reader, which may
+// be nil, cannot pay.
+func (e *evaluator) checkRate(reader *evaluation.Reader) error {
 	c := e.connection
-	if !e.charges.hasTokens(c.server.rates.getBuckets(reader), e.frame.IsDelayed, e.now) && !c.isReadPaid(e.frame.Number, e.readIndex, false) {
-		return ErrRateLimited
-	}
-	return nil
-}
-
-func (e *evaluator) chargeReader(reader *membership.Identity, cost int) {
-	e.charges.addCost(e.connection.server.rates.getBuckets(reader), e.frame.IsDelayed, cost, e.now)
-}
-
-func (e *evaluator) runQuery(reader *membership.Identity, query *wire.Query, includesResult bool) (*wire.ReadAnswer, error) {
-	s := e.connection.server
-	if err := s.node.GetServingState().PreparedWrites.CheckRead(reader, query, e.sequence, e.now); err != nil {
-		return nil, err
-	}
-	answer, err := e.readState(reader, query, includesResult)
-	e.workCount += answer.GetNamespaceWork()
-	if e.usedBytes += int(answer.GetEvaluatedBytes()); err != nil {
-		return nil, err
-	}
-	if !bytes.Equal(answer.EpochDigest, e.epoch.Digest[:]) {
-		return nil, node.ErrReadHeld // An epoch has started during the frame.
-	}
-	if answer.IsReaderRevoked {
-		return answer, nil
-	}
-	if answer.NextExpiryNs != 0 {
-		if err := s.node.GetServingState().LogFreshness.CheckExpiry(time.Unix(0, answer.NextExpiryNs), e.sequence, e.now); err != nil {
-			return nil, err
-		}
-	}
-	if answer.ExecutedSequence > e.sequence {
-		if err := e.checkLatestAdmission(reader); err != nil {
-			return nil, err
-		}
-	}
-	return answer, nil
-}
-
-// checkLatestAdmission keeps a revoked reader from using a frame that it began earlier. It is a refusal and
-// not an answer, because an answer must depend only on the state at its sequence number.
-func (e *evaluator) checkLatestAdmission(reader *membership.Identity) error {
-	if reader == e.admittedReader {
+	if reader == nil || e.charges.hasTokens(c.server.rates.getBuckets(reader.Identity), e.frame.IsDelayed, e.request.Now) {
 		return nil
 	}
-	isRevoked, err := e.connection.server.isReaderRevoked(reader)
-	if err != nil {
-		return err
+	if c.isReadPaid(e.frame.Number, e.readIndex, false) {
+		return nil
 	}
-	if isRevoked {
-		return fmt.Errorf("%w: the reader was revoked after sequence %d", mvcc.ErrHistoryUnavailable, e.sequence)
-	}
-	e.admittedReader = reader
-	return nil
+	return ErrRateLimited
+}
+
+func (e *evaluator) chargeReader(reader *evaluation.Reader, cost int) {
+	e.charges.addCost(e.connection.server.rates.getBuckets(reader.Identity), e.frame.IsDelayed, cost, e.request.Now)
 }
 
 // IsRevoked reports whether the latest state revokes identity. It returns false while that state cannot be read.

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -41,8 +42,10 @@ type machineNode struct {
 	serving   *node.ServingState
 	// beforeAdmission, if not nil, runs at the start of the next AdmitRequest.
 	beforeAdmission func()
-	// isCold makes ReadCached fail for each result of a get.
+	// isCold makes each result of a get miss the page cache.
 	isCold bool
+	// queryCount counts the answers of ReadInBatch.
+	queryCount int
 }
 
 func (n *machineNode) GetServingState() *node.ServingState { return n.serving }
@@ -74,11 +77,14 @@ func (n *machineNode) Read(reader *membership.Identity, query *wire.Query, seque
 	}, nil
 }
 
-func (n *machineNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
-	if n.isCold && includesResult && query.GetGet() != nil {
+func (n *machineNode) ReadInBatch(
+	batch *state.ReadBatch, reader *state.Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
+) (*wire.ReadAnswer, error) {
+	if n.isCold && options.FailsOnCacheMiss && options.IncludesResult && query.GetGet() != nil {
 		return nil, mvcc.ErrNotCached
 	}
-	return n.Read(reader, query, sequence, includesResult)
+	n.queryCount++
+	return n.Machine.ReadInBatch(batch, reader, query, sequence, options)
 }
 
 // fixture drives the Server of member 0 of 4, with one worker. The state holds testKey.
@@ -115,8 +121,10 @@ func (f *fixture) SubmitRequest(event node.RequestReceived) bool {
 	return !f.isQueueFull
 }
 
-func (f *fixture) RecordRead(_ time.Time, reader *membership.Identity, _ *wire.Query, _ *wire.ReadAnswer) {
-	f.auditedReaders = append(f.auditedReaders, reader.ID)
+func (f *fixture) RecordReads(reads *audit.ReadBuffer) {
+	for _, read := range reads.IterateReads {
+		f.auditedReaders = append(f.auditedReaders, string(read.Reader))
+	}
 }
 
 func newFixture(t testing.TB, edits ...func(*Config)) *fixture {

@@ -9,7 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -104,11 +105,13 @@ type countingNode struct {
 	changesQueryCount int
 }
 
-func (n *countingNode) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+func (n *countingNode) ReadInBatch(
+	batch *state.ReadBatch, reader *state.Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
+) (*wire.ReadAnswer, error) {
 	if query.GetChanges() != nil {
 		n.changesQueryCount++
 	}
-	return n.Node.Read(reader, query, sequence, includesResult)
+	return n.Node.ReadInBatch(batch, reader, query, sequence, options)
 }
 
 func TestWatchReadTakesTurnsWithOtherCompanies(t *testing.T) {
@@ -126,7 +129,7 @@ func TestWatchReadTakesTurnsWithOtherCompanies(t *testing.T) {
 		for worker := (&Worker{}); len(other.messages) == 0; f.now = f.now.Add(time.Millisecond) {
 			require.True(t, f.server.RunNextJob(worker, f.now))
 		}
-		require.LessOrEqual(t, counter.changesQueryCount, 2*watchesPerTurn)
+		require.LessOrEqual(t, counter.changesQueryCount, 2*evaluation.MaxWatchesPerBatch)
 
 		f.applyOperation(buildPut([]byte("later")))
 		results, err := wire.SplitPacked(nil, watcher.receiveAnswers()[0].Results)

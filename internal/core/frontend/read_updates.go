@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -21,17 +21,12 @@ type plannedUpdate struct {
 	selection []byte
 }
 
-func isRejected(answer *wire.ReadAnswer) bool {
-	return len(answer.Rejections) > 0 && answer.Rejections[0] != 0
-}
-
-// addGet takes a get that was answered as of answeredSequence. Calls must be in ascending order of readIndex.
-func (p *updatePlan) addGet(prepared *node.PreparedWrites, answeredSequence uint64, readIndex int, key string) {
-	for sequence, keys := range prepared.IterateWrittenKeys {
-		p.lastSequence = max(p.lastSequence, sequence)
-		if _, isWritten := keys[key]; !isWritten || sequence <= answeredSequence {
-			continue
-		}
+// addGet takes the last query of queries, which was answered as of answeredSequence. Calls must be in ascending order
+// of readIndex.
+func (p *updatePlan) addGet(queries *evaluation.Evaluator, answeredSequence uint64, readIndex int) {
+	sequences, lastSequence := queries.AppendPendingWrites(nil, answeredSequence)
+	p.lastSequence = max(p.lastSequence, lastSequence)
+	for _, sequence := range sequences {
 		index, isPresent := slices.BinarySearchFunc(p.blocks, sequence, func(block plannedUpdate, target uint64) int { return cmp.Compare(block.sequence, target) })
 		if !isPresent {
 			p.blocks = slices.Insert(p.blocks, index, plannedUpdate{sequence: sequence})

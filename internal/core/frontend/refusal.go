@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -19,7 +20,7 @@ const maxRefusalDetailBytes = 512
 var (
 	ErrInvalidMessage     = errors.New("invalid message")
 	ErrOverloaded         = errors.New("the replica is overloaded")
-	ErrNoSession          = errors.New("the session is not open on this connection, or its certificate has expired")
+	ErrNoSession          = evaluation.ErrNoSession
 	ErrSessionNotAdmitted = errors.New("the session's certificate is not admitted")
 	ErrCertificateExpired = errors.New("the replica's certificate has expired; its issuer may be down")
 	ErrRateLimited        = errors.New("the company has exceeded its quota of requests per second")
@@ -54,6 +55,7 @@ var refusalReasons = []struct {
 	{ErrSessionNotAdmitted, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED},
 	{state.ErrPastDeadline, wire.RefusalReason_REFUSAL_REASON_PAST_DEADLINE},
 	{state.ErrDeadlineTooFar, wire.RefusalReason_REFUSAL_REASON_DEADLINE_TOO_FAR},
+	{evaluation.ErrInvalidRead, wire.RefusalReason_REFUSAL_REASON_INVALID},
 	{ErrInvalidMessage, wire.RefusalReason_REFUSAL_REASON_INVALID},
 	{operation.ErrInvalidRequest, wire.RefusalReason_REFUSAL_REASON_INVALID},
 	{channel.ErrInvalidSession, wire.RefusalReason_REFUSAL_REASON_INVALID},

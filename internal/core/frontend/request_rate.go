@@ -8,7 +8,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -98,14 +97,6 @@ func (c *rateCharges) addCost(buckets *rateBuckets, isDelayed bool, cost int, no
 	if !isDelayed {
 		c.findCharge(buckets.prompt.Load(), now).cost += cost
 	}
-}
-
-// computeRateCost spares the start of a watch, which scans no page. Hosts poll with it, and the lowest quota must cover that.
-func computeRateCost(query *wire.Query) int {
-	if changes := query.GetChanges(); changes.GetIsStart() && !changes.GetPinsStart() {
-		return 1
-	}
-	return operation.ComputeQueryCost(query)
 }
 
 // ChargeRequest takes cost from the rate of the identity's company, or returns ErrRateLimited.

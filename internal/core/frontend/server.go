@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -26,11 +27,10 @@ const hostProofCacheCapacity = 16 << 10
 // Node is the concurrent part of *node.Node, which documents the methods.
 type Node interface {
 	membership.ChainVerifier
+	evaluation.Node
 	AdmitRequest(encoded []byte, now time.Time) node.Admission
-	GetServingState() *node.ServingState
 	GetExecutedSequence() uint64
 	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
-	ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
 }
 
 // Credentials are the keys that bind connections, apart from the active signing key.
@@ -50,7 +50,7 @@ type Driver interface {
 	StartWorker()
 	// StartDiskRead calls read, which waits for the disk, apart from the workers.
 	StartDiskRead(read func())
-	RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer)
+	evaluation.Auditor
 	RecordRefusal(reason wire.RefusalReason, cause error)
 }
 
@@ -149,6 +149,8 @@ type Server struct {
 	held              heldFrames
 	writes            writeTracker
 	keyHints          keyHints
+	// evaluators holds the idle ones of type *evaluator.
+	evaluators sync.Pool
 	// announcedStepCount belongs to HandleTick.
 	announcedStepCount int
 

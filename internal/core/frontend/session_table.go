@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
 
@@ -12,7 +13,7 @@ type sessionEntry struct {
 	number uint32
 	// idChecksum spares a search for an ID the cache misses of the other identities.
 	idChecksum uint32
-	identity   *membership.Identity
+	reader     *evaluation.Reader
 }
 
 // sessionTable holds a connection's open sessions in the order of their numbers. Most hosts have few, for which maps
@@ -25,10 +26,10 @@ func (t sessionTable) findIndex(number uint32) (index int, isOpen bool) {
 	})
 }
 
-// findIdentity returns nil for a session that is not open.
-func (t sessionTable) findIdentity(number uint32) *membership.Identity {
+// findReader returns nil for a session that is not open.
+func (t sessionTable) findReader(number uint32) *evaluation.Reader {
 	if index, isOpen := t.findIndex(number); isOpen {
-		return t[index].identity
+		return t[index].reader
 	}
 	return nil
 }
@@ -36,13 +37,14 @@ func (t sessionTable) findIdentity(number uint32) *membership.Identity {
 func (t sessionTable) hasID(id string) bool {
 	checksum := crc32.ChecksumIEEE([]byte(id))
 	return slices.ContainsFunc(t, func(entry sessionEntry) bool {
-		return entry.idChecksum == checksum && entry.identity.ID == id
+		return entry.idChecksum == checksum && entry.reader.Identity.ID == id
 	})
 }
 
 // addEntry requires that the session is not open.
 func (t *sessionTable) addEntry(number uint32, identity *membership.Identity) {
 	index, _ := t.findIndex(number)
-	entry := sessionEntry{number: number, idChecksum: crc32.ChecksumIEEE([]byte(identity.ID)), identity: identity}
+	checksum := crc32.ChecksumIEEE([]byte(identity.ID))
+	entry := sessionEntry{number: number, idChecksum: checksum, reader: evaluation.NewReader(identity)}
 	*t = slices.Insert(*t, index, entry)
 }

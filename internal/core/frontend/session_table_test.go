@@ -18,7 +18,11 @@ func TestSessionTableMatchesMap(t *testing.T) {
 	random, expected := rand.New(rand.NewPCG(1, 0)), map[uint32]*membership.Identity{}
 	for range 5000 {
 		number, id := random.Uint32N(40), fmt.Sprint("id-", random.IntN(30))
-		require.Equal(t, expected[number], table.findIdentity(number))
+		var identity *membership.Identity
+		if reader := table.findReader(number); reader != nil {
+			identity = reader.Identity
+		}
+		require.Equal(t, expected[number], identity)
 		hasID := func(identity *membership.Identity) bool { return identity.ID == id }
 		require.Equal(t, slices.ContainsFunc(slices.Collect(maps.Values(expected)), hasID), table.hasID(id))
 		if index, isOpen := table.findIndex(number); isOpen {

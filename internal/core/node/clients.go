@@ -27,37 +27,31 @@ func (n *Node) GetServingState() *ServingState { return n.serving.Load() }
 // Read answers a query as of sequence, which may be mvcc.Latest (R2, R5). It is safe for
 // concurrent use and never waits for the node's goroutine.
 func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
-	return n.answerQuery(reader, query, sequence, state.ReadOptions{IncludesResult: includesResult})
+	var batch state.ReadBatch
+	defer batch.Release()
+	options := state.ReadOptions{IncludesResult: includesResult}
+	answer, err := n.ReadInBatch(&batch, state.NewReader(reader), query, sequence, options)
+	return answer.CloneVT(), err
 }
 
-// ReadCached is Read, but returns mvcc.ErrNotCached instead of waiting for the disk.
-func (n *Node) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
-	return n.answerQuery(reader, query, sequence, state.ReadOptions{IncludesResult: includesResult, FailsOnCacheMiss: true})
-}
-
-func (n *Node) answerQuery(reader *membership.Identity, query *wire.Query, sequence uint64, options state.ReadOptions) (*wire.ReadAnswer, error) {
+// ReadInBatch is Read with an answer that belongs to batch, and is valid until its next use.
+func (n *Node) ReadInBatch(
+	batch *state.ReadBatch, reader *state.Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
+) (*wire.ReadAnswer, error) {
 	phase, serving := n.replacement.Load(), n.serving.Load()
 	if serving.ActiveKey == nil {
 		return nil, ErrNotServing
 	}
-	answer, err := n.machine.AnswerQuery(reader, query, sequence, options)
+	answer, err := n.machine.ReadInBatch(batch, reader, query, sequence, options)
 	switch {
 	case n.hasStateRegressedSince(phase), errors.Is(err, mvcc.ErrNotExecuted), errors.Is(err, mvcc.ErrCorrupt):
 		return nil, ErrReadHeld
 	case err != nil:
 		return nil, err
-	case answer.Epoch.Number != serving.Epoch.Number || !serving.IsMemberListConfirmed:
+	case wire.Digest(answer.EpochDigest) != serving.Epoch.Digest || !serving.IsMemberListConfirmed:
 		return nil, ErrReadHeld
 	}
-	reply := &struct { // One allocation for both.
-		wire.ReadAnswer
-		resultDigest wire.Digest
-	}{resultDigest: answer.ResultDigest}
-	reply.EpochDigest, reply.ExecutedSequence, reply.LastChange = answer.Epoch.Digest[:], answer.ExecutedSequence, answer.LastChange
-	reply.ResultDigest, reply.Result, reply.Rejections = reply.resultDigest[:], answer.Result, answer.Rejections
-	reply.EvaluatedBytes, reply.IsReaderRevoked, reply.NamespaceWork = uint32(answer.EvaluatedBytes), answer.IsReaderRevoked, answer.NamespaceWork
-	reply.NextExpiryNs = answer.NextExpiryNs
-	return &reply.ReadAnswer, nil
+	return answer, nil
 }
 
 // GetExecutedSequence returns the highest sequence number that the replica has executed. It never decreases, because it

@@ -22,6 +22,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/testing/channeltest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -325,6 +326,8 @@ func (c *testClient) requireRefusal(requestID uint64, reason wire.RefusalReason)
 	require.Equal(c.t, requestID, message.RequestId)
 }
 
-func (n *scriptedNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
-	return n.Read(reader, query, sequence, includesResult)
+func (n *scriptedNode) ReadInBatch(
+	_ *state.ReadBatch, reader *state.Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
+) (*wire.ReadAnswer, error) {
+	return n.Read(reader.Identity, query, sequence, options.IncludesResult)
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/watching"
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -67,9 +67,7 @@ func (d *frontendDriver) SubmitRequest(event node.RequestReceived) bool {
 // StartDiskRead leaves the goroutine to end by itself: it fails at once on a closed store.
 func (d *frontendDriver) StartDiskRead(read func()) { go read() }
 
-func (d *frontendDriver) RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer) {
-	d.audit.RecordRead(now, reader, query, answer)
-}
+func (d *frontendDriver) RecordReads(reads *audit.ReadBuffer) { d.audit.RecordReads(reads) }
 
 func (d *frontendDriver) RecordRefusal(reason wire.RefusalReason, cause error) {
 	d.monitor.recordRefusal(reason, cause)

@@ -47,7 +47,7 @@ func recordClusterRead(t *testing.T, fileSystem vfs.FS, clusterID wire.Digest, k
 
 func recordReadAndList(t *testing.T, recorder *Recorder, key string) []string {
 	defer recorder.Start()()
-	recorder.RecordRead(time.Now(), testReader, buildGet(key), &wire.ReadAnswer{})
+	recorder.recordRead(time.Now(), testReader, buildGet(key), &wire.ReadAnswer{})
 	reads, _ := listReads(t, recorder)
 	return reads
 }
@@ -86,7 +86,7 @@ func TestUpgradeDividesLogsThatEarlierReleaseContinuedAfterRestore(t *testing.T)
 			runEarlierRelease := func(readTime time.Time, key string, sequence, index uint64) {
 				recorder := newClusterRecorder(fileSystem, clusterID, nil)
 				defer recorder.Start()()
-				recorder.RecordRead(readTime, testReader, buildGet(key), &wire.ReadAnswer{})
+				recorder.recordRead(readTime, testReader, buildGet(key), &wire.ReadAnswer{})
 				run := &wire.AuditRun{FirstIndex: index, PreviousDigest: clusterID[:], Entries: [][]byte{wire.Encode(&wire.AuditEntry{Sequence: sequence})}}
 				recorder.RecordChanges([]audit.Batch{{Company: "org1", Run: run}})
 			}
@@ -124,7 +124,7 @@ func TestRestoredClusterWritesNoRecordBeforeItsMarker(t *testing.T) {
 	stop := recorder.Start()
 	_, _ = recorder.Fetch(t.Context(), "org1", &wire.AuditFetch{IsReadLog: true})
 	isFull.Store(false)
-	recorder.RecordRead(time.Now(), testReader, buildGet("org1/default/first"), &wire.ReadAnswer{})
+	recorder.recordRead(time.Now(), testReader, buildGet("org1/default/first"), &wire.ReadAnswer{})
 	stop()
 	require.Contains(t, recordReadAndList(t, newClusterRecorder(disk, wire.Digest{2}, restore), "org1/default/second"), "get org1/default/first 0")
 }

@@ -28,7 +28,7 @@ func (c testCursor) fetchReads(t *testing.T, recorder *Recorder) (reads []string
 }
 
 func recordGet(recorder *Recorder, key string) {
-	recorder.RecordRead(time.Now(), testReader, buildGet(key), &wire.ReadAnswer{})
+	recorder.recordRead(time.Now(), testReader, buildGet(key), &wire.ReadAnswer{})
 }
 
 func TestFollowerContinuesAfterRestartDamageAndDiskLoss(t *testing.T) {

@@ -36,7 +36,7 @@ func recordRandomReads(recorder *Recorder, member int, name string, readCount in
 	reader := buildReader(name)
 	reader.Member = member
 	for range readCount {
-		recorder.RecordRead(time.Now(), reader, buildGet("org1/default/"+rand.Text()), answer)
+		recorder.recordRead(time.Now(), reader, buildGet("org1/default/"+rand.Text()), answer)
 	}
 	recorder.encodeReads()
 }
@@ -50,7 +50,7 @@ func TestFullBuffersLoseNoRead(t *testing.T) {
 		callers.Go(func() {
 			for index := range readCount / 2 {
 				query := buildGet(fmt.Sprint(caller, "/", index, padding))
-				recorder.RecordRead(time.Now(), buildReader("bulk"), query, rejectedAnswer)
+				recorder.recordRead(time.Now(), buildReader("bulk"), query, rejectedAnswer)
 			}
 			recordGet(recorder, fmt.Sprint("org1/default/", caller))
 		})
@@ -72,7 +72,7 @@ func TestSlowDiskDropsOnlyRecordsOfTheLargestStreams(t *testing.T) {
 			}
 			require.NotZero(t, recorder.GetLostReadCount())
 			recordGet(recorder, "org1/default/granted")
-			recorder.RecordRead(time.Now(), testReader, buildGet("org1/default/denied"), rejectedAnswer)
+			recorder.recordRead(time.Now(), testReader, buildGet("org1/default/denied"), rejectedAnswer)
 			recorder.encodeReads()
 			defer recorder.Start()()
 			reads, _ := listReads(t, recorder)
@@ -129,7 +129,7 @@ func TestStreamWithoutRemainingRecordsHasGap(t *testing.T) {
 		reader := buildReader(fmt.Sprint("reader", index))
 		reader.Member = 1
 		for range 200 {
-			recorder.RecordRead(time.Now(), reader, buildGet("org2/default/"+rand.Text()), &wire.ReadAnswer{})
+			recorder.recordRead(time.Now(), reader, buildGet("org2/default/"+rand.Text()), &wire.ReadAnswer{})
 		}
 		listReads(t, recorder)
 	}

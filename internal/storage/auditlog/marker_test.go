@@ -25,7 +25,7 @@ func TestReadsThatTheBudgetDeletedAreMarked(t *testing.T) {
 	options := Options{FileSystem: vfs.NewMem(), Directory: "/audit", SpoolDirectory: "/spool", ReadLogBytes: 32 << 10, GetCompanies: func() []string { return []string{"org1"} }}
 	recorder := NewRecorder(options)
 	stop := recorder.Start()
-	recorder.RecordRead(time.Now(), testReader, buildGet("org1/default/first"), &wire.ReadAnswer{})
+	recorder.recordRead(time.Now(), testReader, buildGet("org1/default/first"), &wire.ReadAnswer{})
 	for {
 		reads, _ := listReads(t, recorder)
 		text := strings.Join(reads, "\n")
@@ -34,7 +34,7 @@ func TestReadsThatTheBudgetDeletedAreMarked(t *testing.T) {
 		}
 		require.NotContains(t, text, "gap ")
 		for range 100 {
-			recorder.RecordRead(time.Now(), buildReader(rand.Text()), buildGet("org1/default/"+rand.Text()), &wire.ReadAnswer{})
+			recorder.recordRead(time.Now(), buildReader(rand.Text()), buildGet("org1/default/"+rand.Text()), &wire.ReadAnswer{})
 		}
 	}
 	stop()

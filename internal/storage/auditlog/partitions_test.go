@@ -29,7 +29,7 @@ func startSmallRecorder(t *testing.T) *Recorder {
 // writeRandomReads stores about 10 kB of one identity's records.
 func writeRandomReads(t *testing.T, recorder *Recorder, answer *wire.ReadAnswer) {
 	for range 500 {
-		recorder.RecordRead(time.Now(), buildReader("busy"), buildGet("org1/default/"+rand.Text()), answer)
+		recorder.recordRead(time.Now(), buildReader("busy"), buildGet("org1/default/"+rand.Text()), answer)
 	}
 	recorder.encodeReads()
 	require.NoError(t, recorder.readLog.waitForQueue(t.Context(), false))
@@ -39,7 +39,7 @@ func TestOneIdentityCannotEraseRecordsOfOthers(t *testing.T) {
 	for name, answer := range map[string]*wire.ReadAnswer{"granted": {}, "denied": {Rejections: []byte{1}}} {
 		t.Run(name, func(t *testing.T) {
 			recorder := startSmallRecorder(t)
-			recorder.RecordRead(time.Now(), testReader, buildGet("org1/default/password"), &wire.ReadAnswer{})
+			recorder.recordRead(time.Now(), testReader, buildGet("org1/default/password"), &wire.ReadAnswer{})
 			for range 40 {
 				writeRandomReads(t, recorder, answer)
 			}
@@ -67,7 +67,7 @@ func TestDeletionAfterExportRaisesNoAlarm(t *testing.T) {
 func TestRepeatedReadsAreAggregated(t *testing.T) {
 	recorder, now := startSmallRecorder(t), time.Now()
 	for range 100 {
-		recorder.RecordRead(now, testReader, buildGet("org1/default/key"), &wire.ReadAnswer{})
+		recorder.recordRead(now, testReader, buildGet("org1/default/key"), &wire.ReadAnswer{})
 	}
 	reads, _ := listReads(t, recorder)
 	require.Equal(t, []string{"restart  0", "get org1/default/key 0", "get org1/default/key 0 x99"}, reads)

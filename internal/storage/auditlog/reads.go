@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // The shards hold about half a second of reads at full load.
@@ -22,128 +20,61 @@ const (
 	yieldIntervalRecordCount = 256
 )
 
-type bufferedRead struct {
-	timeMs int64
-	number uint64
-	// The reader's ID, the target and the operation follow those of the previous record in readBuffer.names.
-	readerLength, targetLength, operationLength uint16
-	member                                      uint16
-	kind                                        audit.ReadKind
-	isRejected                                  bool
-}
-
-type readBuffer struct {
-	records []bufferedRead
-	names   []byte
-}
-
 type readShard struct {
 	mutex sync.Mutex
-	readBuffer
+	audit.ReadBuffer
 	_ [cacheLineBytes]byte
 }
-
-// hasSpace reports whether a shard's buffer can take a record with nameBytes without growing.
-func (b *readBuffer) hasSpace(nameBytes int) bool {
-	return len(b.records) < maxShardRecordCount && len(b.names)+nameBytes <= maxShardNameBytes
-}
-
-// appendRecord requires names of at most audit.MaxNameBytes.
-func (b *readBuffer) appendRecord(record bufferedRead, reader, target, operation string) {
-	record.readerLength, record.targetLength = uint16(len(reader)), uint16(len(target))
-	record.operationLength = uint16(len(operation))
-	b.names = append(append(append(b.names, reader...), target...), operation...)
-	b.records = append(b.records, record)
-}
-
-func truncateName(name string) string { return name[:min(len(name), audit.MaxNameBytes)] }
 
 // readBuffers never drops a record. The encoder does not wait for the disk, so only processor time limits it.
 type readBuffers struct {
 	shards [readShardCount]readShard
-	spare  readBuffer
+	spare  audit.ReadBuffer
 	// unbounded holds the records whose callers cannot wait for space: denied writes, of which consensus limits the
 	// rate, and records of a member that GetCompanies does not list yet.
 	unbounded readShard
 }
 
 func (b *readBuffers) allocate() {
-	newBuffer := func() readBuffer {
-		return readBuffer{make([]bufferedRead, 0, maxShardRecordCount), make([]byte, 0, maxShardNameBytes)}
-	}
-	b.spare = newBuffer()
+	b.spare = audit.NewReadBuffer(maxShardRecordCount, maxShardNameBytes)
 	for index := range b.shards {
-		b.shards[index].readBuffer = newBuffer()
+		b.shards[index].ReadBuffer = audit.NewReadBuffer(maxShardRecordCount, maxShardNameBytes)
 	}
 }
 
-// RecordRead records an answered query about keys or data keys, and retains no argument. If the buffers are full, it
-// encodes them first, which delays the answer. Otherwise it does not allocate.
-func (r *Recorder) RecordRead(now time.Time, reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer) {
-	rejections := answer.Rejections
-	record := bufferedRead{member: uint16(reader.Member), timeMs: now.UnixMilli(), isRejected: len(rejections) > 0}
-	var target string
-	switch kind := query.GetKind().(type) {
-	case *wire.Query_Get:
-		record.kind, record.number, target = audit.KindGet, kind.Get.GetVersion(), kind.Get.GetKey()
-	case *wire.Query_Metadata:
-		record.kind, target = audit.KindMetadata, kind.Metadata.GetKey()
-	case *wire.Query_List:
-		record.kind, target = audit.KindList, kind.List.GetPrefix()
-	case *wire.Query_Changes:
-		record.kind, target = audit.KindChanges, kind.Changes.GetKeyOrPrefix()
-	case *wire.Query_Wraps:
-		record.kind, record.number, target = audit.KindDataKey, kind.Wraps.GetDataKeyVersion(), kind.Wraps.GetNamespace()
-	case *wire.Query_DataKeyStatus: // A client sends no put after its key check was rejected.
-		if key := kind.DataKeyStatus.GetKey(); record.isRejected && key != "" {
-			record.kind = audit.KindWrite
-			r.bufferRead(record, reader.ID, key, "put")
-		}
-		return
-	case *wire.Query_MultiGet:
-		gets := kind.MultiGet.GetGets()
-		for index, get := range gets[:min(len(gets), wire.MaxMultiGetCount)] {
-			record.kind, record.number = audit.KindMultiGet, get.GetVersion()
-			record.isRejected = index/8 < len(rejections) && rejections[index/8]>>(index%8)&1 != 0
-			r.bufferRead(record, reader.ID, get.GetKey(), "")
-		}
-		return
-	default:
-		return
-	}
-	r.bufferRead(record, reader.ID, target, "")
-}
-
-// RecordDeniedWrites takes node.Effects.DeniedWrites. It never waits for the encoder.
-func (r *Recorder) RecordDeniedWrites(writes []audit.DeniedWrite) {
-	for _, write := range writes {
-		timeMs := time.Unix(0, write.TimeNs).UnixMilli()
-		record := bufferedRead{member: uint16(write.Member), timeMs: timeMs, kind: audit.KindWrite, isRejected: true}
-		r.bufferUnbounded(record, truncateName(write.Actor), truncateName(write.Target), write.Operation)
-	}
-}
-
-func (r *Recorder) bufferUnbounded(record bufferedRead, reader, target, operation string) {
-	r.reads.unbounded.mutex.Lock()
-	defer r.reads.unbounded.mutex.Unlock()
-	r.reads.unbounded.appendRecord(record, reader, target, operation)
-}
-
-func (r *Recorder) bufferRead(record bufferedRead, reader, target, operation string) {
-	reader, target = truncateName(reader), truncateName(target)
-	for isBuffered := r.tryBufferRead(record, reader, target, operation); !isBuffered; {
+// RecordReads copies the records of a batch of reads. If the buffers are full, it encodes them first, which delays the
+// answers. Otherwise it does not allocate.
+func (r *Recorder) RecordReads(reads *audit.ReadBuffer) {
+	for isBuffered := r.tryBufferReads(reads); !isBuffered; {
 		r.encoderMutex.Lock()
 		// The previous holder of the mutex has usually emptied the buffers.
-		if isBuffered = r.tryBufferRead(record, reader, target, operation); !isBuffered {
+		if isBuffered = r.tryBufferReads(reads); !isBuffered {
 			r.encodeBuffers()
 		}
 		r.encoderMutex.Unlock()
 	}
 }
 
-// tryBufferRead takes the first shard that is free and has space, or returns false. It waits for a lock only after
-// one round without success.
-func (r *Recorder) tryBufferRead(record bufferedRead, reader, target, operation string) bool {
+// RecordDeniedWrites takes node.Effects.DeniedWrites. It never waits for the encoder.
+func (r *Recorder) RecordDeniedWrites(writes []audit.DeniedWrite) {
+	for _, write := range writes {
+		r.bufferUnbounded(write.Member, &audit.Read{
+			Kind: audit.KindWrite, IsRejected: true, TimeMs: time.Unix(0, write.TimeNs).UnixMilli(),
+			Reader: []byte(write.Actor), Target: []byte(write.Target), Operation: []byte(write.Operation),
+		})
+	}
+}
+
+func (r *Recorder) bufferUnbounded(member int, read *audit.Read) {
+	r.reads.unbounded.mutex.Lock()
+	defer r.reads.unbounded.mutex.Unlock()
+	r.reads.unbounded.AppendRead(member, read)
+}
+
+// tryBufferReads takes the first shard that is free and has space, or returns false. It waits for a lock only after
+// one round without success. An empty shard takes a batch of any size.
+func (r *Recorder) tryBufferReads(reads *audit.ReadBuffer) bool {
+	addedRecordCount, addedNameBytes := reads.GetSize()
 	firstIndex := rand.Uint32()
 	for attempt := range uint32(2 * readShardCount) {
 		shard := &r.reads.shards[(firstIndex+attempt)%readShardCount]
@@ -152,14 +83,17 @@ func (r *Recorder) tryBufferRead(record bufferedRead, reader, target, operation 
 		} else if !shard.mutex.TryLock() {
 			continue
 		}
-		if !shard.hasSpace(len(reader) + len(target) + len(operation)) {
+		recordCount, nameBytes := shard.GetSize()
+		isEmpty := recordCount == 0
+		recordCount, nameBytes = recordCount+addedRecordCount, nameBytes+addedNameBytes
+		recordCapacity, nameCapacity := shard.GetCapacity()
+		if !isEmpty && (recordCount > recordCapacity || nameBytes > nameCapacity) {
 			shard.mutex.Unlock()
 			continue
 		}
-		shard.appendRecord(record, reader, target, operation)
-		isHalfFull := len(shard.records) >= maxShardRecordCount/2 || len(shard.names) >= maxShardNameBytes/2
+		shard.AppendBuffer(reads)
 		shard.mutex.Unlock()
-		if isHalfFull {
+		if recordCount >= maxShardRecordCount/2 || nameBytes >= maxShardNameBytes/2 {
 			select {
 			case r.hasHalfFullReadShard <- struct{}{}:
 			default:
@@ -220,14 +154,14 @@ func (r *Recorder) encodeBuffers() {
 	for index := range r.reads.shards {
 		shard, buffer := &r.reads.shards[index], &r.reads.spare
 		shard.mutex.Lock()
-		shard.readBuffer, *buffer = *buffer, shard.readBuffer
+		shard.ReadBuffer, *buffer = *buffer, shard.ReadBuffer
 		shard.mutex.Unlock()
 		r.encodeBuffer(buffer)
-		buffer.records, buffer.names = buffer.records[:0], buffer.names[:0]
+		buffer.Reset()
 	}
 	r.reads.unbounded.mutex.Lock()
-	buffer := r.reads.unbounded.readBuffer
-	r.reads.unbounded.readBuffer = readBuffer{}
+	buffer := r.reads.unbounded.ReadBuffer
+	r.reads.unbounded.ReadBuffer = audit.ReadBuffer{}
 	r.reads.unbounded.mutex.Unlock()
 	r.encodeBuffer(&buffer)
 	r.endRepeatInterval(time.Now().UnixMilli())
@@ -270,27 +204,22 @@ func (r *Recorder) addReadStreams() {
 	}
 }
 
-func (r *Recorder) encodeBuffer(buffer *readBuffer) {
-	var read audit.Read
-	names := buffer.names
-	for index := range buffer.records {
-		record := &buffer.records[index]
-		read.Kind, read.IsRejected, read.TimeMs, read.Number = record.kind, record.isRejected, record.timeMs, record.number
-		read.Reader, names = names[:record.readerLength], names[record.readerLength:]
-		read.Target, names = names[:record.targetLength], names[record.targetLength:]
-		read.Operation, names = names[:record.operationLength], names[record.operationLength:]
-		if index%yieldIntervalRecordCount == yieldIntervalRecordCount-1 {
+func (r *Recorder) encodeBuffer(buffer *audit.ReadBuffer) {
+	recordCount := 0
+	for member, read := range buffer.IterateReads {
+		recordCount++
+		if recordCount%yieldIntervalRecordCount == 0 {
 			runtime.Gosched()
 		}
-		if int(record.member) >= len(r.readStreams) {
+		if member >= len(r.readStreams) {
 			r.addReadStreams()
 		}
-		if int(record.member) >= len(r.readStreams) { // A write can be in the block that adds its member.
-			r.bufferUnbounded(*record, string(read.Reader), string(read.Target), string(read.Operation))
+		if member >= len(r.readStreams) { // A write can be in the block that adds its member.
+			r.bufferUnbounded(member, read)
 			continue
 		}
-		if own := r.readStreams[record.member]; !r.countRepeat(own, &read) {
-			r.storeRead(own, &read)
+		if own := r.readStreams[member]; !r.countRepeat(own, read) {
+			r.storeRead(own, read)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func TestFailedWriteLeavesGapMarker(t *testing.T) {
 	defer recorder.Start()()
 	for _, key := range []string{"org1/default/before", "org1/default/lost", "org1/default/after"} {
 		isFailing.Store(strings.HasSuffix(key, "lost"))
-		recorder.RecordRead(time.Now(), testReader, buildGet(key), &wire.ReadAnswer{})
+		recorder.recordRead(time.Now(), testReader, buildGet(key), &wire.ReadAnswer{})
 		listReads(t, recorder)
 		if isFailing.Load() {
 			require.Contains(t, recorder.ListAlarms()[0], "cannot be written")
@@ -89,7 +89,7 @@ func TestBuffersFillWithoutAllocation(t *testing.T) {
 	const capacity, batchSize, furtherCount = readShardCount * maxShardRecordCount, 128, 1000
 	recorder, query, answer, now := newTestRecorder(vfs.NewMem()), buildGet("org1/default/key"), &wire.ReadAnswer{}, time.Now()
 	now = now.Add(time.Hour) // The encoder's first pass ends the aggregation of every other interval.
-	recordRead := func() { recorder.RecordRead(now, testReader, query, answer) }
+	recordRead := func() { recorder.recordRead(now, testReader, query, answer) }
 	// AllocsPerRun also counts the runtime's own allocations. It rounds the mean down, so many runs remove them.
 	// It makes one additional run first.
 	require.Zero(t, testing.AllocsPerRun(capacity/batchSize-1, func() {
@@ -100,7 +100,8 @@ func TestBuffersFillWithoutAllocation(t *testing.T) {
 	require.Zero(t, testing.AllocsPerRun(furtherCount-1, recordRead))
 	for index := range recorder.reads.shards { // The mean would hide the growth of a buffer.
 		shard := &recorder.reads.shards[index]
-		require.Equal(t, []int{maxShardRecordCount, maxShardNameBytes}, []int{cap(shard.records), cap(shard.names)})
+		recordCount, nameBytes := shard.GetCapacity()
+		require.Equal(t, []int{maxShardRecordCount, maxShardNameBytes}, []int{recordCount, nameBytes})
 	}
 	defer recorder.Start()()
 	reads, _ := listReads(t, recorder)
@@ -135,7 +136,7 @@ func BenchmarkRecordRead(b *testing.B) {
 		now := time.Now()
 		readTime = readTime.Add(audit.RepeatInterval) // Otherwise each batch would be aggregated with the previous one.
 		for index := range batchCount {
-			recorder.RecordRead(readTime, readers[index], queries[index], answer)
+			recorder.recordRead(readTime, readers[index], queries[index], answer)
 		}
 		recordDuration += time.Since(now)
 		recorder.encodeReads()

@@ -8,8 +8,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/watching"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -41,9 +43,23 @@ type checkedNode struct {
 }
 
 func (n checkedNode) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
+	answer, err := n.Node.Read(reader, query, sequence, includesResult)
+	n.checkAnswer(reader, query, answer, err)
+	return answer, err
+}
+
+func (n checkedNode) ReadInBatch(
+	batch *state.ReadBatch, reader *state.Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
+) (*wire.ReadAnswer, error) {
+	options.FailsOnCacheMiss = false
+	answer, err := n.Node.ReadInBatch(batch, reader, query, sequence, options)
+	n.checkAnswer(reader.Identity, query, answer, err)
+	return answer, err
+}
+
+func (n checkedNode) checkAnswer(reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer, err error) {
 	p, s := n.owner, n.owner.simulation
 	p.cpuCost += s.options.CPUCosts.Read
-	answer, err := n.Node.Read(reader, query, sequence, includesResult)
 	switch {
 	case p.isByzantine:
 	case err == nil:
@@ -51,11 +67,6 @@ func (n checkedNode) Read(reader *membership.Identity, query *wire.Query, sequen
 	case !errors.Is(err, node.ErrReadHeld) && !errors.Is(err, node.ErrNotServing) && !errors.Is(err, mvcc.ErrHistoryUnavailable):
 		s.failf(RuleReplicaFailure, "%s failed query %v of %s: %v", p.name, query, reader.ID, err)
 	}
-	return answer, err
-}
-
-func (n checkedNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
-	return n.Read(reader, query, sequence, includesResult)
 }
 
 func (p *process) openFrontend() {
@@ -129,7 +140,7 @@ func (p *process) StartWorker() {
 
 func (p *process) StartDiskRead(read func()) { p.scheduleAfter(200*time.Microsecond, read) }
 
-func (p *process) RecordRead(time.Time, *membership.Identity, *wire.Query, *wire.ReadAnswer) {}
+func (p *process) RecordReads(*audit.ReadBuffer) {}
 
 func (p *process) RecordRefusal(reason wire.RefusalReason, cause error) {
 	p.simulation.tracef("%s refuses reason=%s: %v", p.name, reason, cause)

@@ -123,7 +123,7 @@ var replicaGuards = []guard{
 	},
 	{
 		"m2_read_during_hand_over", "TestM2ReadsAndKeyErasureWaitForHandOver", "Expected error",
-		forceFalse(nodePackage+"/clients.go", "answer.Epoch.Number != serving.Epoch.Number"),
+		forceFalse(nodePackage+"/clients.go", "wire.Digest(answer.EpochDigest) != serving.Epoch.Digest"),
 	},
 	{
 		"r7_read_under_unconfirmed_list", "TestR7ReadIsHeldUntilMemberListHasCommittedBlock", "R7 violated",
@@ -145,12 +145,12 @@ var replicaGuards = []guard{
 	},
 	{
 		"w7_read_beside_overdue_write", "TestW7ReadWaitsForOverdueWriteThatCanStillCommit", "Expected nil",
-		forceFalse("internal/core/frontend/evaluation.go",
-			"err != nil").addContext("CheckRead(reader, query, e.sequence, e.now); ", ""),
+		forceFalse("internal/core/evaluation/evaluator.go",
+			"err != nil").addContext("CheckRead(reader.Identity, query, request.Sequence, request.Now); ", ""),
 	},
 	{
 		"o8_expired_value_read", "TestO8ValueThatExpiresDuringOutageIsNotRead", "linearizability at",
-		forceFalse("internal/core/frontend/evaluation.go", "answer.NextExpiryNs != 0"),
+		forceFalse("internal/core/evaluation/evaluator.go", "answer.NextExpiryNs != 0"),
 	},
 	{
 		"w7_prepared_blocks_lost_at_restart", "TestW7ReadWaitsForOverdueWriteThatCanStillCommit", "Expected nil",

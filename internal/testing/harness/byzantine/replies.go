@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -37,9 +38,14 @@ func (c *answerCache) getFirstAnswer(query *wire.Query, current *wire.ReadAnswer
 	return current
 }
 
-// ReadCached must not bypass the mode.
-func (n *wrappedNode) ReadCached(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
-	return n.Read(reader, query, sequence, includesResult)
+// ReadInBatch must not bypass the mode.
+func (n *wrappedNode) ReadInBatch(
+	batch *state.ReadBatch, reader *state.Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
+) (*wire.ReadAnswer, error) {
+	if n.controller.current.Load() == nil {
+		return n.Node.ReadInBatch(batch, reader, query, sequence, options)
+	}
+	return n.Read(reader.Identity, query, sequence, options.IncludesResult)
 }
 
 // Read derives each false answer from the true one alone, so that Byzantine replicas agree with each
