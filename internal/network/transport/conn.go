@@ -70,7 +70,7 @@ type Conn struct {
 	// takenBytes have left the queue, and are held until the receiver has taken all of them.
 	takenBytes int
 	isWriting  bool      // One goroutine at a time encrypts and writes.
-	dequeued   sync.Cond // Signaled when the queue shrinks or the connection closes.
+	dequeued   sync.Cond // Signaled when the queue shrinks, a writer ends or the connection closes.
 	keepalive  *time.Timer
 	closeErr   error
 }
@@ -89,21 +89,26 @@ func (c *Conn) start(options Options) {
 // SetOptions replaces the size limits, IdleTimeout, KeepaliveInterval and OnProgress, typically after
 // authentication. Only the goroutine that calls ReadFrame may call it.
 func (c *Conn) SetOptions(options Options) {
-	c.reader.maxFrameBytes, c.reader.acceptsBulk = options.MaxFrameBytes, options.MaxBulkBytes > 0
-	c.reader.refusesKeepalives = options.IdleTimeout == 0 && options.KeepaliveInterval == 0
-	c.reader.onProgress = options.OnProgress
 	if !c.idleDeadline.IsZero() {
 		c.idleDeadline = time.Time{}
 		_ = c.socket.SetReadDeadline(c.idleDeadline) // The next read detects a closed socket.
 	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.applyOptions(options)
+	c.scheduleKeepalive()
+}
+
+// applyOptions stores the options of SetOptions, and sets no timer.
+func (c *Conn) applyOptions(options Options) {
+	c.reader.maxFrameBytes, c.reader.acceptsBulk = options.MaxFrameBytes, options.MaxBulkBytes > 0
+	c.reader.refusesKeepalives = options.IdleTimeout == 0 && options.KeepaliveInterval == 0
+	c.reader.onProgress = options.OnProgress
 	if options.MaxBulkBytes > 0 && c.socket.raw != nil {
 		_ = c.socket.raw.Control(limitUnsentBytes) // Affects only latency.
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	c.options.MaxQueuedBytes, c.options.MaxBulkBytes = cmp.Or(options.MaxQueuedBytes, defaultMaxQueuedBytes), options.MaxBulkBytes
 	c.options.IdleTimeout, c.options.KeepaliveInterval = options.IdleTimeout, options.KeepaliveInterval
-	c.scheduleKeepalive()
 }
 
 // GetOptions returns the current values of the options that SetOptions replaces. Only the goroutine that calls

@@ -101,6 +101,13 @@ func (r *frameReader) readFrame(buffer []byte) ([]byte, error) {
 	}
 }
 
+// releaseBuffer copies an incomplete frame out of buffer, so that the caller can reuse that.
+func (r *frameReader) releaseBuffer(buffer []byte) {
+	if cap(r.message) > 0 && cap(buffer) > 0 && &r.message[:1][0] == &buffer[:1][0] {
+		r.message = append([]byte(nil), r.message...)
+	}
+}
+
 // getKind returns the kind of the latest complete header.
 func (r *frameReader) getKind() uint32 { return binary.BigEndian.Uint32(r.header[:]) &^ lengthMask }
 
@@ -148,6 +155,9 @@ func (r *frameReader) readPayload() error {
 		isComplete := len(r.message) == r.messageLength
 		if r.onProgress != nil && count > 0 && (!isComplete || r.getKind() == kindBulkFragment) {
 			r.onProgress(count)
+		}
+		if errors.Is(err, ErrWouldBlock) && !isComplete {
+			return err
 		}
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF

@@ -25,7 +25,7 @@ func TestProgressCoversAllButTheEndOfMessage(t *testing.T) {
 }
 
 func TestWriteTimeoutSparesSlowReceiverAboveMinimumRate(t *testing.T) {
-	for bytesPerTimeout, isAccepted := range map[int]bool{2 * minBytesPerTimeout: true, minBytesPerTimeout / 2: false} {
+	for bytesPerTimeout, isAccepted := range map[int]bool{2 * MinBytesPerTimeout: true, MinBytesPerTimeout / 2: false} {
 		synctest.Test(t, func(t *testing.T) {
 			sending, receiving := net.Pipe()
 			go func() {

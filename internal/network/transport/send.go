@@ -61,12 +61,27 @@ func (q *sendQueue) getFrameBytes() int {
 
 func (q *sendQueue) isEmpty() bool { return q.frames == nil && len(q.bulk) == 0 }
 
-func (q *sendQueue) appendFrame(kind uint32, message Message, size int) {
+// appendHeader starts a frame, and reserves size bytes for its payload.
+func (q *sendQueue) appendHeader(kind uint32, size int) {
 	if q.frames == nil {
 		q.frames = acquireBuffer()
 	}
-	data := binary.BigEndian.AppendUint32(slices.Grow(q.frames.data, headerSize+size), kind|uint32(size))
-	q.frames.data = wire.AppendEncoded(data, message, size)
+	q.frames.data = binary.BigEndian.AppendUint32(slices.Grow(q.frames.data, headerSize+size), kind|uint32(size))
+}
+
+func (q *sendQueue) appendFrame(kind uint32, message Message, size int) {
+	q.appendHeader(kind, size)
+	q.frames.data = wire.AppendEncoded(q.frames.data, message, size)
+}
+
+// appendBulk returns ErrQueueFull if encoded would extend a non-empty queue of bulk messages beyond maxBulkBytes.
+func (q *sendQueue) appendBulk(encoded []byte, maxBulkBytes int) error {
+	if q.bulkBytes > 0 && q.bulkBytes+len(encoded) > maxBulkBytes {
+		return ErrQueueFull
+	}
+	q.bulk = append(q.bulk, encoded)
+	q.bulkBytes += len(encoded)
+	return nil
 }
 
 func appendSizes(sizes []int, messages []Message) []int {
@@ -146,12 +161,7 @@ func (c *Conn) SendBulk(encoded []byte) error {
 	if c.closeErr != nil {
 		return c.closeErr
 	}
-	if c.queue.bulkBytes > 0 && c.queue.bulkBytes+len(encoded) > c.options.MaxBulkBytes {
-		return ErrQueueFull
-	}
-	c.queue.bulk = append(c.queue.bulk, encoded)
-	c.queue.bulkBytes += len(encoded)
-	return nil
+	return c.queue.appendBulk(encoded, c.options.MaxBulkBytes)
 }
 
 // WaitForSpace blocks while more than maxBytes are queued. A server calls it between requests, so
@@ -219,6 +229,7 @@ func (c *Conn) flushAndUnlock() {
 	}
 	c.mutex.Lock()
 	c.isWriting = false
+	c.dequeued.Broadcast()
 	c.startWriter() // For what others queued meanwhile; the caller has work of its own.
 	c.mutex.Unlock()
 }

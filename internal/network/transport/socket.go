@@ -15,8 +15,8 @@ import (
 // reaches it.
 const maxCiphertextBytes = 2 * writeChunkBytes
 
-// minBytesPerTimeout is the least that a receiver must take per Options.WriteTimeout.
-const minBytesPerTimeout = 16 << 10
+// MinBytesPerTimeout is the least that a receiver must take per Options.WriteTimeout.
+const MinBytesPerTimeout = 16 << 10
 
 // maxBytesPerKey keeps AES-GCM below the 2^38.5 bytes of RFC 8446, section 5.5, with a margin for the
 // partial blocks of short records. crypto/tls never starts a key update, so the connection ends instead.
@@ -101,12 +101,12 @@ func (s *socket) startBuffering() {
 	s.raw, s.readRaw, s.writeRaw = raw, raw.Read, raw.Write
 	s.readOnce = func(fd uintptr) bool {
 		for s.readErr = syscall.EINTR; errors.Is(s.readErr, syscall.EINTR); {
-			s.readCount, s.readErr = readWithoutBlocking(fd, s.readBuffer)
+			s.readCount, s.readErr = ReadWithoutBlocking(fd, s.readBuffer)
 		}
 		return !errors.Is(s.readErr, syscall.EAGAIN)
 	}
 	s.writeOnce = func(fd uintptr) bool {
-		count, _ := writeWithoutBlocking(fd, s.unsent.data[s.unsentOffset:])
+		count, _ := WriteWithoutBlocking(fd, s.unsent.data[s.unsentOffset:])
 		s.unsentOffset += max(0, count)
 		return true
 	}
@@ -157,7 +157,7 @@ func (s *socket) tryWriteBuffered() bool {
 	return true
 }
 
-// writeBuffered blocks until the kernel has taken the buffered records, or less than minBytesPerTimeout in one timeout.
+// writeBuffered blocks until the kernel has taken the buffered records, or less than MinBytesPerTimeout in one timeout.
 func (s *socket) writeBuffered(timeout time.Duration) error {
 	if s.tryWriteBuffered() {
 		return nil
@@ -182,7 +182,7 @@ func (s *socket) writeBuffered(timeout time.Duration) error {
 		if s.tryWriteBuffered() {
 			return nil
 		}
-		if s.unsentOffset-startOffset < minBytesPerTimeout {
+		if s.unsentOffset-startOffset < MinBytesPerTimeout {
 			return writeErr
 		}
 	}

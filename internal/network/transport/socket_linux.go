@@ -10,11 +10,13 @@ import (
 // the processor of a slow call to another thread. They are recvfrom and sendto rather than read and
 // write, which first pass through the file layer.
 
-func readWithoutBlocking(fd uintptr, buffer []byte) (int, error) {
+// ReadWithoutBlocking makes one system call on the socket fd.
+func ReadWithoutBlocking(fd uintptr, buffer []byte) (int, error) {
 	return transferBytes(unix.SYS_RECVFROM, fd, buffer, unix.MSG_DONTWAIT)
 }
 
-func writeWithoutBlocking(fd uintptr, data []byte) (int, error) {
+// WriteWithoutBlocking makes one system call on the socket fd.
+func WriteWithoutBlocking(fd uintptr, data []byte) (int, error) {
 	return transferBytes(unix.SYS_SENDTO, fd, data, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 }
 

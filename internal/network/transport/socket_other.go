@@ -10,9 +10,11 @@ import (
 // hasNonblockingCalls is false, which leaves every write to a goroutine.
 const hasNonblockingCalls = false
 
-func readWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
+// ReadWithoutBlocking is not supported on this system.
+func ReadWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
-func writeWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
+// WriteWithoutBlocking is not supported on this system.
+func WriteWithoutBlocking(uintptr, []byte) (int, error) { return 0, errors.ErrUnsupported }
 
 func limitUnsentBytes(uintptr) {}
 

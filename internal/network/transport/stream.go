@@ -31,18 +31,31 @@ func (q *StreamQueue) GetQueuedBytes() int {
 // TakeBytes moves as many bytes as fit to buffer, and returns their count.
 func (q *StreamQueue) TakeBytes(buffer []byte) (byteCount int) {
 	for byteCount < len(buffer) && q.GetQueuedBytes() > 0 {
-		if q.head == nil {
-			q.head, q.headOffset = q.queue.takeFrames(), 0
-		}
-		copiedBytes := copy(buffer[byteCount:], q.head.data[q.headOffset:])
+		copiedBytes := copy(buffer[byteCount:], q.peekBytes())
+		q.discardBytes(copiedBytes)
 		byteCount += copiedBytes
-		q.headOffset += copiedBytes
-		if q.headOffset == len(q.head.data) {
-			q.head.release()
-			q.head = nil
-		}
 	}
 	return byteCount
+}
+
+// peekBytes returns the next contiguous bytes, which are valid until discardBytes, or nil if the queue is empty.
+func (q *StreamQueue) peekBytes() []byte {
+	if q.head == nil {
+		q.head, q.headOffset = q.queue.takeFrames(), 0
+	}
+	if q.head == nil {
+		return nil
+	}
+	return q.head.data[q.headOffset:]
+}
+
+// discardBytes removes a prefix of the result of peekBytes.
+func (q *StreamQueue) discardBytes(byteCount int) {
+	q.headOffset += byteCount
+	if q.headOffset == len(q.head.data) {
+		q.head.release()
+		q.head = nil
+	}
 }
 
 // StreamReader decodes the bytes of a StreamQueue.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package eventloop
+
+func newSystemPoller() (poller, error) { return newChannelPoller(), nil }
