@@ -66,3 +66,5 @@ Replacing database passwords. [The main index](../README.md) lists the key decis
 | [2041-rolled-back-record-fulfilled-a-request](2041-rolled-back-record-fulfilled-a-request.md) | A rolled-back record fulfilled a waiting `rotate` |
 | [2006-remembered-refusal-was-renewed](2006-remembered-refusal-was-renewed.md) | A remembered refusal was renewed without a login (`client4-1`) |
 | [2007-rollback-to-the-first-lock](2007-rollback-to-the-first-lock.md) | A delete and a rollback to v0.4.0's first lock cancelled a revocation (`client4-2`) |
+| [2280-ambiguous-refusals](2280-ambiguous-refusals.md) | A refusal of the rotator's host caused endless repairs |
+| [2281-stale-mysql-login-cache](2281-stale-mysql-login-cache.md) | MySQL 9.6 accepted a revoked password from its cache |

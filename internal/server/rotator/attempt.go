@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// passwordSuffix satisfies policies that require each class of character. It needs no escaping in a URL or a shell.
-	passwordSuffix = "-aZ9"
 	maxErrorLength = 1000
 	// replicaTimeoutDivisor limits the wait for read replicas to that fraction of the rotation's timeout.
 	replicaTimeoutDivisor = 3

@@ -2,7 +2,6 @@ package rotator
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
@@ -35,7 +34,7 @@ func (c *Credential) newAttempt(ctx context.Context, s snapshot) (_ *Attempt, er
 	})
 	a := &Attempt{credential: c, snapshot: s, lockVersion: s.state.CurrentVersion}
 	a.paddedBytes = getPaddedBytes(s.state.Value)
-	if a.Attempt, err = credrotation.NewAttempt(c.policy, s.Observation, rand.Text()+passwordSuffix); err != nil {
+	if a.Attempt, err = credrotation.NewAttempt(c.policy, s.Observation, engine.GeneratePassword()); err != nil {
 		return nil, err
 	}
 	record := a.LockedRecord
@@ -51,7 +50,11 @@ func (c *Credential) checkLogin(ctx context.Context, s snapshot, credential cred
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.GetTimeout())
 	defer cancel()
-	return databaseEngine.CheckLogin(ctx, engine.Request{
+	request := engine.Request{
 		Username: credential.Username, Password: credential.Password, Rotation: c.Rotation, FencingToken: s.state.Sequence,
-	})
+	}
+	if c.IsAdministrator() { // No other session could examine its refusal.
+		return databaseEngine.CheckLogin(ctx, request)
+	}
+	return engine.CheckPassword(ctx, databaseEngine, request)
 }

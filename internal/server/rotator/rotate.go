@@ -11,7 +11,9 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/base/retry"
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
+	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
 
 const (
@@ -70,6 +72,9 @@ func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious b
 			if err == nil {
 				err = credential.rotateNow(ctx, request)
 			}
+			if err == nil && revokesPrevious {
+				err = credential.checkRevocation(ctx)
+			}
 			// Each remaining credential would wait for the same timeout. But a step may have had only the end of one.
 			if _, isStepError := errors.AsType[*stepError](err); errors.Is(err, client.ErrNoQuorum) && !isStepError {
 				cancel(err)
@@ -85,6 +90,33 @@ func RotateNow(ctx context.Context, credentials []*Credential, revokesPrevious b
 	for range credentials {
 		onResult(<-results)
 	}
+}
+
+// checkRevocation returns an error unless the database is known to refuse the passwords that were replaced.
+func (c *Credential) checkRevocation(ctx context.Context) error {
+	if c.Engine != config.EngineMySQL {
+		return nil
+	}
+	releaseSlot, err := c.acquireSlot(ctx)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
+	s, err := c.readSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	databaseEngine, err := c.getEngine(s.connection)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.GetTimeout())
+	defer cancel()
+	usernames := append([]string{s.PublishedUsername}, c.Usernames...)
+	if err := databaseEngine.(engine.CachingEngine).CheckRevocation(ctx, usernames); err != nil {
+		return fmt.Errorf("the passwords were replaced, but earlier ones may still work: %w", c.describeError(err, s))
+	}
+	return nil
 }
 
 // repeatUntilComplete calls advance until it is complete, or fails for another cause than contention.

@@ -43,6 +43,9 @@ type Credential struct {
 	dueTimeNs atomic.Int64
 	// refusedVersion is the key's last version whose password was refused in repairPasswords, which alone uses it.
 	refusedVersion uint64
+	// repairLimit and hasLoginFailure, which reports a failure of the last login test, belong to repairPasswords too.
+	repairLimit     credrotation.RepairLimit
+	hasLoginFailure bool
 	// publication is the last complete result of findPublicationTime.
 	publication atomic.Pointer[publication]
 	// deletedSecret is the last version that readDeletedValue has read.

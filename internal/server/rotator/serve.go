@@ -3,7 +3,6 @@ package rotator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
-	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
 
 const (
@@ -23,8 +21,6 @@ const (
 	// maxPollInterval bounds the time until a rotator finds an interrupted request or an overwritten key.
 	maxPollInterval = time.Minute
 	minRetryDelay   = 500 * time.Millisecond
-	// loginCheckInterval is the time between two test logins with published passwords, per database.
-	loginCheckInterval = 10 * time.Second
 )
 
 // SessionRunner opens a session and calls run with it, again whenever the session must be replaced.
@@ -119,51 +115,4 @@ func (c *Credential) computeStartDelay(ctx context.Context, o credrotation.Obser
 	ctx, cancel := context.WithTimeout(ctx, c.rotator.readTimeout)
 	defer cancel()
 	return c.rotator.logClock.computeDelay(ctx, dueTime)
-}
-
-// repairPasswords tests the published passwords in turn, because a restore or a failover of the database, or a
-// restore of the store, can undo a change. After a repair it tests the next one at once.
-func (d *database) repairPasswords(ctx context.Context) {
-	isRepaired := false
-	for index := rand.N(len(d.credentials)); ctx.Err() == nil; index++ {
-		if !isRepaired {
-			retry.SleepFor(ctx, loginCheckInterval)
-		}
-		isRepaired = d.credentials[index%len(d.credentials)].rotateIfRefused(ctx)
-	}
-}
-
-// rotateIfRefused acts only on a refusal of the password itself, because a rotation ends the previous one early.
-func (c *Credential) rotateIfRefused(ctx context.Context) (isRepaired bool) {
-	s, err := c.readSnapshot(ctx)
-	if err != nil || s.GetDueTime(c.policy).IsZero() || s.CheckAttempt(c.policy) != nil {
-		return false
-	}
-	// Only MySQL and MariaDB count refused logins, and lock the account at a limit.
-	mayLockAccount := c.IsAdministrator() && c.Engine == config.EngineMySQL
-	if mayLockAccount && c.refusedVersion == s.PublishedVersion && s.Record.LastError != "" {
-		return false
-	}
-	err = c.describeError(c.checkLogin(ctx, s, s.GetPublishedCredential()), s)
-	if mayLockAccount && errors.Is(err, engine.ErrPasswordRefused) {
-		c.refusedVersion = s.PublishedVersion
-		err = fmt.Errorf("%w; it is not tested again, because that can lock the account: "+
-			"once it works, run `heptad rotator rotate`", err)
-	}
-	mayBeRefused := errors.Is(err, engine.ErrLoginRefused) || (err != nil && c.Engine == config.EngineCommand)
-	switch {
-	case ctx.Err() != nil:
-	case errors.Is(err, engine.ErrPasswordRefused) && !c.IsAdministrator(): // A refused administrator can repair nothing.
-		c.rotator.logger.Warn("the database refuses the published password; rotating", "key", c.Key, "error", err)
-		request := &credrotation.Request{}
-		request.AddToRecord(&s.Observation, c.policy) // If s is outdated, a later publication has fulfilled it.
-		return c.rotateNow(ctx, request) == nil
-	case mayBeRefused:
-		err = c.saveFailure(ctx, s, fmt.Errorf("test of the published password: %w", err))
-		c.rotator.logger.Warn("cannot log in with the published password", "key", c.Key, "error", err)
-	case err == nil && s.Record.LastError != "":
-		s.Record.LastError = ""
-		_ = c.updateRecord(ctx, s) // The next test repeats it.
-	}
-	return false
 }

@@ -3,6 +3,7 @@ package engine
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -56,6 +57,12 @@ type ReplicatedEngine interface {
 	WaitForReplicas(ctx context.Context) error
 }
 
+// CachingEngine is an Engine whose server may accept a replaced password from a cache.
+type CachingEngine interface {
+	// CheckRevocation returns nil if the changes of the passwords of usernames have ended the earlier ones.
+	CheckRevocation(ctx context.Context, usernames []string) error
+}
+
 // Fence is a prepared change. It is bound to one connection, and never reconnects.
 type Fence interface {
 	// ApplyChange makes the change durable. It returns the password in effect, which only a program can choose.
@@ -82,3 +89,7 @@ func New(name, connection string, maxConnections int) (Engine, error) {
 func (r Request) getTimeoutSeconds() int64 {
 	return int64((r.Rotation.GetTimeout() + time.Second - 1) / time.Second)
 }
+
+// GeneratePassword returns 130 random bits and a suffix, which satisfies policies that require each class of character.
+// It needs no escaping in a URL or a shell.
+func GeneratePassword() string { return rand.Text() + "-aZ9" }

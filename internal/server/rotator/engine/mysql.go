@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 
 	"github.com/go-sql-driver/mysql"
 
@@ -31,6 +32,8 @@ var errPlaintextConnection = &credrotation.Refusal{Field: "connection_key", Caus
 type mySQLEngine struct {
 	settings *mysql.Config
 	guard    *loginGuard
+	// isCacheVerified reports that probeLoginCache has succeeded.
+	isCacheVerified atomic.Bool
 }
 
 func newMySQL(connection string) (Engine, error) {

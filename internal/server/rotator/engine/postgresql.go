@@ -172,7 +172,16 @@ func (f *postgreSQLFence) ApplyChange(ctx context.Context) (string, error) {
 // Close relies on the pool, which closes a connection that is still in a transaction.
 func (f *postgreSQLFence) Close() { f.connection.Release() }
 
+// CheckLogin discards the pool's connections after a failure, because the address may now lead to another server.
 func (e *postgreSQLEngine) CheckLogin(ctx context.Context, request Request) error {
+	err := e.logInAsUser(ctx, request)
+	if err != nil {
+		e.pool.Reset()
+	}
+	return err
+}
+
+func (e *postgreSQLEngine) logInAsUser(ctx context.Context, request Request) error {
 	settings := &e.pool.Config().ConnConfig.Config
 	if request.Username == settings.User { // The engine's password may have ended, so the request's finds the primary.
 		logIn := func(hostGuards []loginGuard) error {

@@ -22,6 +22,7 @@ const (
 
 // WaitForReplicas compares each connected standby's position with the primary's at the call. Without
 // pg_read_all_stats the standbys' positions are NULL, so it waits until ctx ends if there is a standby.
+// Archivers and backups report no replay_lsn, and logical subscribers receive no roles, so it waits for none of them.
 func (e *postgreSQLEngine) WaitForReplicas(ctx context.Context) error {
 	connection, err := e.acquireConnection(ctx)
 	if err != nil {
@@ -34,7 +35,9 @@ func (e *postgreSQLEngine) WaitForReplicas(ctx context.Context) error {
 	}
 	for {
 		result, err := connection.Exec(ctx, `SELECT FROM pg_catalog.pg_stat_replication
-WHERE replay_lsn IS NULL OR replay_lsn < $1::pg_catalog.pg_lsn`, position)
+WHERE (state IS NULL OR replay_lsn < $1::pg_catalog.pg_lsn OR (state IN ('catchup', 'streaming') AND write_lsn IS NULL))
+AND NOT EXISTS (SELECT FROM pg_catalog.pg_replication_slots
+WHERE active_pid = pid AND slot_type = 'logical')`, position)
 		if err != nil || result.RowsAffected() == 0 {
 			return err
 		}

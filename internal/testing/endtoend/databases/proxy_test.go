@@ -16,6 +16,8 @@ const proxyDelay = 20 * time.Millisecond
 // databaseProxy is the network between the rotators and one server.
 type databaseProxy struct {
 	address string
+	// serverAddress is the target of new connections.
+	serverAddress atomic.Pointer[string]
 	// isPaused holds bytes back. They arrive afterwards, even if their sender has closed its connection.
 	isPaused atomic.Bool
 	// isDown closes every connection.
@@ -27,13 +29,14 @@ func startProxy(t *testing.T, serverAddress string) *databaseProxy {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, listener.Close()) })
 	p := &databaseProxy{address: listener.Addr().String()}
+	p.serverAddress.Store(&serverAddress)
 	go func() {
 		for {
 			connection, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			go p.serveConnection(t.Context(), connection, serverAddress)
+			go p.serveConnection(t.Context(), connection, *p.serverAddress.Load())
 		}
 	}()
 	return p

@@ -43,6 +43,16 @@ func TestServerSetups(t *testing.T) {
 		"redis/RepairedAdministrator":   f.testRepairedAdministratorIsCurrent,
 		"redis/DestroyedRecord":         f.testDestroyedRecordRepeatsNoRotation,
 		"redis/FullQuota":               f.testFullQuota, "redis/Queue": f.testQueuedAttemptTakesNoLock,
+
+		"postgresql/MovedAddress": f.testMovedAddress, "postgresql/Archiver": f.testArchiverDelaysNoPublication,
+		"mysql/StaleLoginCache": f.testStaleLoginCache, "mysql/Subnet": f.testSubnetAccountIsRepaired,
+		"mysql/OtherHost": f.newOtherRefusalTest("mysql", "covers this rotator's host",
+			"RENAME USER app_b@'127.%' TO app_b@'10.0.0.0/8'"),
+		"mysql/Locked": f.newOtherRefusalTest("mysql", "locked", "ALTER USER app_b@'127.%' ACCOUNT LOCK"),
+		"mariadb/Anonymous": f.newOtherRefusalTest("mariadb", "anonymous account",
+			"RENAME USER rotator TO rotator@'127.0.0.1'", "CREATE USER ''@'127.0.0.1'", "FLUSH PRIVILEGES"),
+		"postgresql/Expired": f.newOtherRefusalTest("postgresql", "VALID UNTIL", "ALTER ROLE app_b VALID UNTIL '2020-01-01'"),
+		"redis/Disabled":     f.newOtherRefusalTest("redis", "is disabled", "ACL\tSETUSER\tapp_b\toff"),
 	} {
 		if serverName, _, _ := strings.Cut(name, "/"); slices.Contains(names, serverName) {
 			tests[name] = test
