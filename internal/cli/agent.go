@@ -61,8 +61,7 @@ To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load 
 		if err != nil {
 			return newConfigError(err)
 		}
-		logger, stopLog := startServerLog(command, logLevel, false)
-		defer stopLog()
+		logger := startServerLog(command, logLevel, false)
 		runner := &agentRunner{call: call, config: agentConfig}
 		server := reload.Server[*config.Client]{
 			LoadConfig: agentConfig.LoadClientConfig, Prepare: runner.prepareAgent, Logger: logger,

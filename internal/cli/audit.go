@@ -56,6 +56,7 @@ a quorum of the replicas.`,
 		case *shouldFollow && options.IsAnchored:
 			return newUsageError("--follow excludes --anchored")
 		case *shouldFollow:
+			queueStandardError(command)
 			follower := auditFollower{options: options, cursorPath: *cursorPath, omitsReads: *omitsReads}
 			return call.runLongSession(command.Context(), follower.followLogs)
 		case *cursorPath != "":
@@ -208,7 +209,7 @@ func (s *auditStream) printLine(record any) error {
 func (s *auditStream) Write(data []byte) (int, error) {
 	s.timer.Stop()
 	defer s.restartTimeout()
-	return s.call.command.OutOrStdout().Write(data)
+	return streamWriter{s.call.command}.Write(data)
 }
 
 func (s *auditStream) Read(data []byte) (int, error) {

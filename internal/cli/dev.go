@@ -76,6 +76,7 @@ root key, so use this for development only.`,
 		if !flags.Changed("rotation-interval") {
 			options.RotationInterval = 0
 		}
+		queueAllOutput(command)
 		options.OnExit = func(process *devcluster.Process, _ error) {
 			fmt.Fprintf(command.ErrOrStderr(), "%s has exited; see %s. To start it again:\n  heptad %s --config %s\n",
 				process.Name, process.LogPath, process.Command[1], quoteForShell(process.ConfigPath))

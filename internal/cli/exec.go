@@ -133,6 +133,7 @@ func buildFirstEnvironment(environment *delivery.Environment, store importexport
 // superviseCommand fails only until the command has started. After that, errors leave it running.
 func superviseCommand(call *invocation, store importexport.Store, environment *delivery.Environment, supervisor *delivery.Supervisor) error {
 	command := call.command
+	queueStandardError(command)
 	// SIGINT and SIGTERM end the command's context. The command may survive them, so the watch must too.
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(command.Context()))
 	environments := make(chan []string)

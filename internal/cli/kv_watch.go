@@ -36,6 +36,7 @@ While no quorum answers, the command says so on standard error and continues wit
 				return err
 			}
 		}
+		queueStandardError(command)
 		return call.runLongSession(command.Context(), printer.watchCluster)
 	})
 }
@@ -89,10 +90,11 @@ type changeSource interface {
 // printChanges returns after maxChangeCount changes, or when ctx ends.
 func (p *changePrinter) printChanges(ctx context.Context, watcher changeSource) error {
 	call := p.call
-	output, diagnostics := call.command.OutOrStdout(), call.command.ErrOrStderr()
+	output, diagnostics := streamWriter{call.command}, call.command.ErrOrStderr()
 	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
 	for {
+		printedCursor := watcher.GetCursor()
 		changes, err := watcher.Next(ctx)
 		switch {
 		case err != nil && errors.Is(context.Cause(ctx), errClusterChanged):
@@ -114,6 +116,11 @@ func (p *changePrinter) printChanges(ctx context.Context, watcher changeSource) 
 			} else {
 				_, err = fmt.Fprintln(output, change.Cursor, change.Kind, change.Version, change.Key)
 			}
+			if errors.Is(err, errOutputBlocked) {
+				fmt.Fprintf(diagnostics, "Resume with --from %s\n", printedCursor)
+				return nil
+			}
+			printedCursor = change.Cursor
 			if p.changeCount++; err != nil || p.changeCount == p.maxChangeCount {
 				return err
 			}

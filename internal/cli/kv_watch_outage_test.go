@@ -36,6 +36,7 @@ func TestWatchOutlastsFailedLogins(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			command := &cobra.Command{}
+			command.SetContext(t.Context())
 			command.SetOut(io.Discard)
 			command.SetErr(io.Discard)
 			printer := &changePrinter{call: &invocation{command: command}, maxChangeCount: 1}

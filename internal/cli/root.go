@@ -35,6 +35,7 @@ func Run(arguments []string) int {
 	}
 	ctx, writes := client.TrackWrites(ctx)
 	command, err := root.ExecuteContextC(ctx)
+	defer flushOutput(command)
 	if err == nil {
 		return exitSuccess
 	}
@@ -48,8 +49,8 @@ func Run(arguments []string) int {
 	if writes.MayHaveWritten() {
 		status, hint = markPartialWrite(status, hint)
 	}
-	fmt.Fprintf(root.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
-	fmt.Fprintln(root.ErrOrStderr(), hint)
+	fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
+	fmt.Fprintln(command.ErrOrStderr(), hint)
 	return status
 }
 

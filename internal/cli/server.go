@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/rivenmoor/heptad/internal/base/logqueue"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
 	"github.com/rivenmoor/heptad/internal/server/reload"
@@ -59,8 +57,7 @@ func newServerCommand[Config any](
 		if *logFormat != "json" && *logFormat != "text" {
 			return newUsageError("--log-format is %q, expected json or text", *logFormat)
 		}
-		logger, stopLog := startServerLog(command, logLevel, *logFormat == "json")
-		defer stopLog()
+		logger := startServerLog(command, logLevel, *logFormat == "json")
 		server := reload.Server[Config]{
 			LoadConfig: func() (Config, error) { return loadConfig(configPath) }, Prepare: prepare, Logger: logger,
 		}
@@ -78,16 +75,4 @@ func subscribeToHangups() <-chan os.Signal {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	return hangups
-}
-
-// startServerLog returns a logger on standard error, whose reader may block or exit without stopping the server.
-func startServerLog(command *cobra.Command, level slog.Level, isJSON bool) (logger *slog.Logger, stop func()) {
-	signal.Ignore(syscall.SIGPIPE)
-	options := &slog.HandlerOptions{Level: level}
-	return logqueue.StartLogger(command.ErrOrStderr(), func(output io.Writer) slog.Handler {
-		if isJSON {
-			return slog.NewJSONHandler(output, options)
-		}
-		return slog.NewTextHandler(output, options)
-	})
 }

@@ -43,6 +43,8 @@ namespace is deleted, they are removed. --timeout applies to each request.`,
 		runSession := call.runLongSession
 		if *isOnce {
 			runSession = call.runSessionInContext
+		} else {
+			queueAllOutput(command)
 		}
 		return runSession(command.Context(), func(ctx context.Context, session *client.Session, call *invocation) error {
 			store.Session = session

@@ -25,3 +25,4 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [1778-reload-ended-a-server](1778-reload-ended-a-server.md) | A reload could end the agent, the rotator or a replica |
 | [1831-silent-connections-failed-probes](1831-silent-connections-failed-probes.md) | Silent connections failed a server's liveness probes |
 | [1789-reload-with-a-foreign-enrollment-credential](1789-reload-with-a-foreign-enrollment-credential.md) | A reload with a foreign enrollment credential stopped a replica |
+| [2282-blocked-output-and-log-floods](2282-blocked-output-and-log-floods.md) | A blocked output stopped `sync`, and a full disk flooded an issuer's log |

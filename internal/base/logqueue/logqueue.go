@@ -1,66 +1,91 @@
-// Package logqueue keeps a blocked log output from blocking a server.
+// Package logqueue keeps a blocked output from blocking a process, and a repeated warning from flooding its log.
 package logqueue
 
 import (
 	"bytes"
 	"io"
-	"log/slog"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
 const (
-	maxQueuedRecordCount = 4096
+	maxQueuedBytes = 4 << 20
 	// flushTimeout bounds how long a blocked output delays the end of the process.
 	flushTimeout = time.Second
 )
 
-// queue is the io.Writer of a slog handler, which writes each record with one call.
-type queue struct {
-	records      chan []byte
-	droppedCount atomic.Uint64
+// Writer is an io.Writer that never waits and never fails. It passes each write on as a whole, or drops it if the
+// queue is full. It is safe for concurrent use.
+type Writer struct {
+	output io.Writer
+
+	mutex        sync.Mutex
+	records      [][]byte
+	queuedBytes  int
+	droppedCount int
+	reportDrops  func(droppedCount int)
+	// drained is nil unless copyRecords runs, which closes it.
+	drained chan struct{}
 }
 
-func (q *queue) Write(record []byte) (int, error) {
-	select {
-	case q.records <- bytes.Clone(record):
-	default:
-		q.droppedCount.Add(1)
+// NewWriter returns a Writer to output. The caller must call Flush before the process exits.
+func NewWriter(output io.Writer) *Writer { return &Writer{output: output, reportDrops: func(int) {}} }
+
+// SetDropReporter makes report receive the count of dropped writes once the queue is empty. report may call Write.
+func (w *Writer) SetDropReporter(report func(droppedCount int)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.reportDrops = report
+}
+
+func (w *Writer) Write(record []byte) (int, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.queuedBytes >= maxQueuedBytes {
+		w.droppedCount++
+		return len(record), nil
+	}
+	w.records, w.queuedBytes = append(w.records, bytes.Clone(record)), w.queuedBytes+len(record)
+	if w.drained == nil {
+		w.drained = make(chan struct{})
+		go w.copyRecords()
 	}
 	return len(record), nil
 }
 
-// StartLogger returns a logger that never waits for output. It drops the records that exceed its queue, and logs
-// their count later. stop writes the queued records, and must be called once.
-func StartLogger(output io.Writer, newHandler func(io.Writer) slog.Handler) (logger *slog.Logger, stop func()) {
-	pending := &queue{records: make(chan []byte, maxQueuedRecordCount)}
-	isStopping, isFlushed := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(isFlushed)
-		pending.copyRecords(output, slog.New(newHandler(output)), isStopping)
-	}()
-	return slog.New(newHandler(pending)), func() {
-		close(isStopping)
+// Flush waits until the queue is empty, or for flushTimeout.
+func (w *Writer) Flush() {
+	w.mutex.Lock()
+	drained := w.drained
+	w.mutex.Unlock()
+	if drained != nil {
 		select {
-		case <-isFlushed:
+		case <-drained:
 		case <-time.After(flushTimeout):
 		}
 	}
 }
 
-// copyRecords returns once isStopping is closed and the queue is empty. directLogger writes to output.
-func (q *queue) copyRecords(output io.Writer, directLogger *slog.Logger, isStopping <-chan struct{}) {
-	for {
-		select {
-		case record := <-q.records:
-			_, _ = output.Write(record) // A failed log has nowhere to be reported.
-			if len(q.records) == 0 && q.droppedCount.Load() > 0 {
-				directLogger.Warn("log records were dropped, because the output was blocked", "dropped_count", q.droppedCount.Swap(0))
-			}
-		case <-isStopping:
-			if len(q.records) == 0 {
-				return
-			}
+// copyRecords returns once the queue is empty, and every drop is reported.
+func (w *Writer) copyRecords() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.records) > 0 || w.droppedCount > 0 {
+		if len(w.records) == 0 {
+			report, droppedCount := w.reportDrops, w.droppedCount
+			w.droppedCount = 0
+			w.mutex.Unlock()
+			report(droppedCount)
+			w.mutex.Lock()
+			continue
 		}
+		record := w.records[0]
+		w.records[0], w.records = nil, w.records[1:]
+		w.mutex.Unlock()
+		_, _ = w.output.Write(record) // A failed log has nowhere to be reported.
+		w.mutex.Lock()
+		w.queuedBytes -= len(record)
 	}
+	close(w.drained)
+	w.drained = nil
 }

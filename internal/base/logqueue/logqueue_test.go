@@ -1,33 +1,53 @@
 package logqueue
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestBlockedOutputBlocksNeitherTheLoggerNorItsStop(t *testing.T) {
+func TestBlockedOutputBlocksNeitherWriteNorFlush(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		reader, writer := io.Pipe()
-		logger, stop := StartLogger(writer, func(output io.Writer) slog.Handler { return slog.NewTextHandler(output, nil) })
-		logger.Info("record")
-		synctest.Wait()
-		for range maxQueuedRecordCount + 7 {
-			logger.Info("record")
+		reader, pipeWriter := io.Pipe()
+		writer, record := NewWriter(pipeWriter), strings.Repeat("x", 1023)+"\n"
+		writer.SetDropReporter(func(count int) { fmt.Fprintf(writer, "dropped_count=%d", count) })
+		for range maxQueuedBytes/len(record) + 7 {
+			fmt.Fprint(writer, record)
 		}
-		stop()
+		writer.Flush()
 
 		go func() {
-			synctest.Wait()
-			_ = writer.Close()
+			writer.Flush()
+			_ = pipeWriter.Close()
 		}()
 		content, err := io.ReadAll(reader)
 		require.NoError(t, err)
-		require.Equal(t, 1+maxQueuedRecordCount, strings.Count(string(content), "msg=record\n"))
-		require.True(t, strings.HasSuffix(string(content), "dropped_count=7\n"))
+		require.Equal(t, maxQueuedBytes/len(record), strings.Count(string(content), record))
+		require.True(t, strings.HasSuffix(string(content), "\ndropped_count=7"))
+	})
+}
+
+func TestRepeatedWarningsAreLimitedAndCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output strings.Builder
+		logger := slog.New(LimitRepetitions(slog.NewTextHandler(&output, nil)))
+		for port := range 1000 {
+			logger.With("index", port).Error(fmt.Sprint("handshake error from port ", port))
+			logger.Info("completed")
+		}
+		logger.Warn("other")
+		require.Equal(t, repetitionBurst, strings.Count(output.String(), "handshake"))
+		require.Equal(t, 1000, strings.Count(output.String(), "completed"))
+		require.Contains(t, output.String(), "other")
+
+		time.Sleep(repetitionInterval)
+		logger.Error("handshake error from port 1")
+		require.Contains(t, output.String(), fmt.Sprintf("suppressed_count=%d\n", 1000-repetitionBurst))
 	})
 }

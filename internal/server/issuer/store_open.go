@@ -83,7 +83,7 @@ func (o *storeOpener) openFiles(owner []byte) (err error) {
 		logErr = o.readLogs()
 	}
 	fileSystem := storeFileSystem{FS: o.fileSystem, directory: o.directory}
-	o.database, err = pebble.Open(o.directory, newDatabaseOptions(fileSystem, o.logger))
+	o.database, err = openDatabase(fileSystem, o.directory, o.logger)
 	if errors.Is(err, syscall.EAGAIN) {
 		return fmt.Errorf("only one issuer may use it at a time: %w", err)
 	}
