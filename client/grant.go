@@ -157,8 +157,9 @@ func isInnerScope(scope string) bool { return strings.Count(scope, "/") > 1 }
 
 // Grant adds or replaces grants on one scope atomically. It needs an operator of the owner or an administrator of the
 // namespace. A prefix or key first gets its own data key, under which each of its current values is saved as a new
-// version. A company's first grant gives its issuer every version of the scope's data keys that the owner can unwrap, in
-// further writes. After ErrOutcomeUnknown, repeat the call.
+// version; an imported key's whole history is saved again instead, with its numbers. A company's first grant gives its
+// issuer every version of the scope's data keys that the owner can unwrap, in further writes. After ErrOutcomeUnknown,
+// repeat the call.
 func (s *Session) Grant(ctx context.Context, scope string, grants ...Grant) (WriteResult, error) {
 	return s.GrantWithTimeout(ctx, scope, 0, grants...)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -161,8 +162,11 @@ type reencryption struct {
 	followsUndelete bool
 	// maxBatchSize is 0 until the quota is read.
 	maxBatchSize int
-	// scopes is nil until listScopes has run. grantedScopes caches the results of mayHaveUnrecordedUndelete.
-	scopes, grantedScopes map[string]bool
+	// scopes is nil until listScopes has run. histories caches the results of readScopeHistory.
+	scopes    map[string]bool
+	histories map[string]scopeHistory
+	// importedKeys collects the keys that saveBatch leaves to rewriteHistories. It is nil while they get copies.
+	importedKeys map[string]bool
 }
 
 func (r *reencryption) saveValues(ctx context.Context) error {
@@ -170,7 +174,8 @@ func (r *reencryption) saveValues(ctx context.Context) error {
 		return r.saveKeys(ctx, []string{r.scope})
 	}
 	var limitErr error
-	for options := (ListOptions{IsRecursive: true}); ; {
+	// An imported key without a current value can have earlier ones.
+	for options := (ListOptions{IsRecursive: true, IncludesDeleted: !r.isDryRun && !r.failsAtFirstCopy}); ; {
 		var page Page
 		if err := r.runBatch(ctx, func(ctx context.Context) (err error) {
 			page, err = r.session.ListPage(ctx, r.scope, options)
@@ -191,6 +196,16 @@ func (r *reencryption) saveValues(ctx context.Context) error {
 
 func (r *reencryption) runBatch(ctx context.Context, run func(ctx context.Context) error) error {
 	return runBatchWithinRate(ctx, r.retries, r.batchTimeout, run)
+}
+
+func (r *reencryption) runBatchUntilNoConflict(ctx context.Context, run func(ctx context.Context) error) error {
+	return r.runBatch(ctx, func(ctx context.Context) error {
+		for {
+			if err := run(ctx); !errors.Is(err, ErrConflict) {
+				return err
+			}
+		}
+	})
 }
 
 // runBatchWithinRate repeats run while it exceeds the company's request rate. batchTimeout, if not 0, bounds each
@@ -225,9 +240,23 @@ func (r *reencryption) computeBatchSize(ctx context.Context, keyCount int) (batc
 	return r.maxBatchSize, err
 }
 
-// saveKeys halves a batch that is too large, or has a key at the limit of versions. It saves all other keys before it
-// returns errTooManyVersions for the first such key.
+// saveKeys rewrites the imported ones of keys, and copies the current values of the others. It saves all other keys
+// before it returns errTooManyVersions for the first key at that limit.
 func (r *reencryption) saveKeys(ctx context.Context, keys []string) error {
+	r.importedKeys = map[string]bool{}
+	limitErr := r.saveCopies(ctx, keys)
+	if limitErr != nil && !errors.Is(limitErr, errTooManyVersions) {
+		return limitErr
+	}
+	remaining, err := r.rewriteHistories(ctx, slices.Sorted(maps.Keys(r.importedKeys)))
+	if r.importedKeys = nil; err == nil {
+		err = r.saveCopies(ctx, remaining)
+	}
+	return cmp.Or(err, limitErr)
+}
+
+// saveCopies halves a batch that is too large, or has a key at the limit of versions.
+func (r *reencryption) saveCopies(ctx context.Context, keys []string) error {
 	maxBatchSize, err := r.computeBatchSize(ctx, len(keys))
 	if err != nil {
 		return err
@@ -235,13 +264,7 @@ func (r *reencryption) saveKeys(ctx context.Context, keys []string) error {
 	var limitErr error
 	for batchSize := maxBatchSize; len(keys) > 0; {
 		batch := keys[:min(len(keys), batchSize)]
-		err := r.runBatch(ctx, func(ctx context.Context) error {
-			for {
-				if err := r.saveBatch(ctx, batch); !errors.Is(err, ErrConflict) {
-					return err
-				}
-			}
-		})
+		err := r.runBatchUntilNoConflict(ctx, func(ctx context.Context) error { return r.saveBatch(ctx, batch) })
 		if err == nil {
 			keys = keys[len(batch):]
 			continue
@@ -263,13 +286,7 @@ func (r *reencryption) saveKeys(ctx context.Context, keys []string) error {
 // saveBatch returns ErrConflict if one of keys changes meanwhile. It skips a value that cannot be decrypted, because any
 // writer can store one.
 func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
-	results, err := r.session.readEncryptedValues(ctx, nil, keys, nil)
-	if err != nil {
-		return err
-	}
-	results, err = r.removeWithheldValues(ctx, slices.DeleteFunc(results, func(result *encryptedResult) bool {
-		return errors.Is(result.Err, ErrNotFound) || int(result.value.GetVersion().GetScopeLength()) >= len(r.scope)
-	}))
+	results, err := r.readValuesToCopy(ctx, keys)
 	if err != nil {
 		return err
 	}
@@ -302,6 +319,30 @@ func (r *reencryption) saveBatch(ctx context.Context, keys []string) error {
 		_, err = r.session.Commit(ctx, operations...)
 	}
 	return err
+}
+
+// readValuesToCopy returns the current values of keys that are under an outer scope's data key, except those that are
+// withheld or that it adds to r.importedKeys.
+func (r *reencryption) readValuesToCopy(ctx context.Context, keys []string) ([]*encryptedResult, error) {
+	results, err := r.session.readEncryptedValues(ctx, nil, keys, nil)
+	if err != nil {
+		return nil, err
+	}
+	var outerValues []*encryptedResult
+	for _, result := range results {
+		if int(result.ScopeLength) >= len(r.scope) {
+			continue
+		}
+		switch isImported, err := r.isRewriteCandidate(ctx, result); {
+		case err != nil:
+			return nil, err
+		case isImported:
+			r.importedKeys[result.Key] = true
+		case !errors.Is(result.Err, ErrNotFound):
+			outerValues = append(outerValues, result)
+		}
+	}
+	return r.removeWithheldValues(ctx, outerValues)
 }
 
 // buildEqualPut returns a copy of the current value. It keeps the import ID, so a later import continues the key.

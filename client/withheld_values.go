@@ -45,6 +45,23 @@ func (r *reencryption) isWithheld(ctx context.Context, result *encryptedResult) 
 	if result.Err != nil || !mayPredateGrant(result.value) {
 		return false, nil
 	}
+	return r.hasInnerScope(ctx, result.Key, version.GetScopeLength(), func(history scopeHistory) bool {
+		return history.hasChangedAccess && !history.recordsUndeletes
+	})
+}
+
+// scopeHistory describes the past of a prefix or key scope.
+type scopeHistory struct {
+	// hasChangedAccess reports a change since its creation: a grant, also an expired or removed one, or an invalidation.
+	hasChangedAccess bool
+	// recordsUndeletes is false if it predates protocol version 2.
+	recordsUndeletes bool
+}
+
+// hasInnerScope reports whether isMatch holds for a scope that contains key and is longer than scopeLength.
+func (r *reencryption) hasInnerScope(
+	ctx context.Context, key string, scopeLength uint32, isMatch func(scopeHistory) bool,
+) (bool, error) {
 	if r.scopes == nil {
 		if err := r.listScopes(ctx); err != nil {
 			return false, err
@@ -52,13 +69,13 @@ func (r *reencryption) isWithheld(ctx context.Context, result *encryptedResult) 
 	}
 	name, _ := operation.ParseScope(r.scope)
 	outer := name.Namespace
-	for scope := range iterateInnerScopes(result.Key) {
+	for scope := range iterateInnerScopes(key) {
 		if !r.scopes[scope] {
 			continue
 		}
-		if len(scope) > int(version.GetScopeLength()) {
-			if isPossible, err := r.mayHaveUnrecordedUndelete(ctx, scope, outer); isPossible || err != nil {
-				return isPossible, err
+		if len(scope) > int(scopeLength) {
+			if history, err := r.readScopeHistory(ctx, scope, outer); err != nil || isMatch(history) {
+				return err == nil, err
 			}
 		}
 		outer = scope
@@ -92,32 +109,33 @@ func (r *reencryption) listScopes(ctx context.Context) error {
 			isPresent[scope] = true
 		}
 	}
-	r.scopes, r.grantedScopes = isPresent, map[string]bool{}
+	r.scopes, r.histories = isPresent, map[string]scopeHistory{}
 	return nil
 }
 
-// mayHaveUnrecordedUndelete reports whether scope predates protocol version 2, and its access has changed since its
-// creation, so it also counts an expired or removed grant, and an invalidation. A scope's AccessVersion is that of
-// outer, the next scope around it, plus its own, which starts at 1.
-func (r *reencryption) mayHaveUnrecordedUndelete(ctx context.Context, scope, outer string) (bool, error) {
-	if isGranted, isCached := r.grantedScopes[scope]; isCached {
-		return isGranted, nil
+// readScopeHistory takes outer, the next scope around scope. A scope's AccessVersion is that of outer plus its own,
+// which starts at 1.
+func (r *reencryption) readScopeHistory(ctx context.Context, scope, outer string) (scopeHistory, error) {
+	if history, isCached := r.histories[scope]; isCached {
+		return history, nil
 	}
 	var record *wire.Namespace
 	for previousOuterVersion := uint64(0); ; {
 		outerRecord, err := r.readScope(ctx, outer)
 		if err != nil {
-			return false, err
+			return scopeHistory{}, err
 		}
 		if record != nil && outerRecord.AccessVersion == previousOuterVersion { // outer did not change during that read.
-			r.grantedScopes[scope] = !record.RecordsUndeletes && record.AccessVersion > previousOuterVersion+1
-			return r.grantedScopes[scope], nil
+			r.histories[scope] = scopeHistory{
+				hasChangedAccess: record.AccessVersion > previousOuterVersion+1, recordsUndeletes: record.RecordsUndeletes,
+			}
+			return r.histories[scope], nil
 		}
 		previousOuterVersion = outerRecord.AccessVersion
 		if record, err = r.readScope(ctx, scope); errors.Is(err, ErrNotFound) { // A dry run precedes its creation.
-			return false, nil
+			return scopeHistory{}, nil
 		} else if err != nil {
-			return false, err
+			return scopeHistory{}, err
 		}
 	}
 }

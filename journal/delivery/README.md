@@ -55,3 +55,4 @@
 | [1805-import-after-a-grant-of-v0.4.0](1805-import-after-a-grant-of-v0.4.0.md) | The Vault import skipped each key that a grant of v0.4.0 had copied |
 | [1810-size-of-a-volume](1810-size-of-a-volume.md) | A volume's size took quadratic time |
 | [1826-timers-by-company](1826-timers-by-company.md) | One company's expiries delayed every company's in the change log (`soak-5`) |
+| [2250-imported-numbers-after-a-grant](2250-imported-numbers-after-a-grant.md) | A grant shifted the version numbers of imported keys |

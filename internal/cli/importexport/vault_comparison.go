@@ -8,8 +8,9 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+const shiftedNumbersReason = "a grant has shifted its version numbers"
 
 // getVaultVersion returns a version's number in Vault, and whether an import of this key made its last put,
 // delete or undelete. Only that record outlasts the gap that a restore leaves in the numbers.
@@ -46,18 +47,23 @@ func (k *keyImport) identifyEarlierCopies(ctx context.Context) (operations []cli
 	return operations, nil
 }
 
-// countRetainedVersions returns how many versions hold those that Vault retains. A first grant's copy of a version has
-// the same number in Vault.
-func (k *keyImport) countRetainedVersions() uint32 {
-	versionCount, previousNumber := len(k.original.Versions), uint64(0)
+// hasShiftedNumbers reports whether a grant's copy has moved the key's current version above vaultNumber, its number in
+// Vault. The far larger gap that a restore leaves is deliberate.
+func (k *keyImport) hasShiftedNumbers(vaultNumber uint64) bool {
+	number := k.existing.GetVaultVersion(k.existing.CurrentVersion)
+	return number > vaultNumber && number-vaultNumber < maxVaultVersion
+}
+
+// replaceHistory purges the key and copies it again, in one transaction so that no consumer sees an earlier value.
+func (k *keyImport) replaceHistory(ctx context.Context) error {
 	for _, version := range k.existing.Versions {
-		number, _ := k.getVaultVersion(version)
-		if _, isRetained := k.original.Versions[number]; isRetained && number == previousNumber {
-			versionCount++
+		if _, isImported := k.getVaultVersion(version); !isImported && !version.IsDestroyed {
+			return fmt.Errorf("%w: %s, and version %d was written or changed here", ErrDiverged, shiftedNumbersReason,
+				k.existing.GetVaultVersion(version.Version))
 		}
-		previousNumber = number
 	}
-	return uint32(min(max(1, versionCount), wire.MaxVersionCount))
+	k.replacesHistory = true
+	return k.copyVersions(ctx, 1)
 }
 
 // compareVersions returns the operations that repeat Vault's later changes of the existing versions. It fails

@@ -21,7 +21,8 @@ import (
 const (
 	// maxVaultVersion bounds the placeholders that one key's version number can require.
 	maxVaultVersion = 1_000_000
-	// maxVersionsPerTransaction allows two operations per version, a condition, two metadata updates and a destroy.
+	// maxVersionsPerTransaction allows two operations per version, a condition, two metadata updates, and a destroy or
+	// a purge.
 	maxVersionsPerTransaction = (client.MaxTransactionOperations - 4) / 2
 	// maxMetadataBytes is the space that a transaction reserves for custom metadata.
 	maxMetadataBytes = wire.MaxMetadataEntryCount * (wire.MaxMetadataNameBytes + wire.MaxMetadataValueBytes + 16)
@@ -31,7 +32,7 @@ const (
 var ErrDiverged = errors.New("the key already has a different history")
 
 // ImportVault copies the named keys with their versions, settings and custom metadata. Version N in
-// Vault becomes version N above the key's base version and the copies that grants have added. A key that cannot be
+// Vault becomes version N above the key's base version. A key that cannot be
 // copied is skipped; an invalid name fails the import before any write.
 func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names []string) error {
 	for _, name := range names {
@@ -82,6 +83,8 @@ type keyImport struct {
 	// baseImportID plus Vault's version number is the ImportID of that version's copy. It derives from the
 	// key's creation time, so it differs for another mount's key, and for one that Vault has created anew.
 	baseImportID uint64
+	// replacesHistory makes the first and only transaction purge the key.
+	replacesHistory bool
 }
 
 func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (err error) {
@@ -116,6 +119,9 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 	operations = append(identifications, operations...)
 	if k.Action == ActionUpdate && !k.hasSameSettings() && k.existing.ImportID != k.baseImportID {
 		return fmt.Errorf("%w: its settings or custom metadata differ from Vault's, and no import of this key has set them", ErrDiverged)
+	}
+	if k.hasShiftedNumbers(copiedCount) {
+		return k.replaceHistory(ctx)
 	}
 	if k.Action == ActionUpdate && len(operations) == 0 && copiedCount == k.original.CurrentVersion && k.hasSameSettings() {
 		k.Action = ActionUnchanged
@@ -189,15 +195,20 @@ func (k *keyImport) commitVersions(ctx context.Context, operations []client.Oper
 		return nil
 	}
 	suspended := client.MetadataUpdate{
-		CASRequired: new(false), DeleteVersionAfter: new(time.Duration), MaxVersions: new(k.countRetainedVersions()),
+		CASRequired: new(false), DeleteVersionAfter: new(time.Duration),
+		MaxVersions:         new(uint32(max(1, len(k.original.Versions)))),
 		ClearCustomMetadata: true, // Each operation rewrites it, which counts as work.
 	}
 	settings := client.MetadataUpdate{
 		MaxVersions: &k.original.MaxVersions, CASRequired: &k.original.CASRequired, DeleteVersionAfter: new(time.Duration(k.original.DeleteVersionAfter)),
 		ClearCustomMetadata: true, SetCustomMetadata: k.original.CustomMetadata,
 	}
+	preamble := []client.Operation{k.isUnchanged}
+	if k.replacesHistory {
+		preamble = append(preamble, client.NewPurge(k.Key))
+	}
 	result, err := k.importer.commitOperations(ctx, slices.Concat(
-		[]client.Operation{k.isUnchanged, client.NewUpdateMetadata(k.Key, suspended)},
+		preamble, []client.Operation{client.NewUpdateMetadata(k.Key, suspended)},
 		operations, []client.Operation{client.NewUpdateMetadata(k.Key, settings).WithImportID(k.baseImportID)}))
 	if err == nil {
 		k.isUnchanged = client.NewChangeCondition(k.Key, result.Sequence, result.Index)

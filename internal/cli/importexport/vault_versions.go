@@ -2,6 +2,7 @@ package importexport
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/rivenmoor/heptad/client"
@@ -51,6 +52,9 @@ func (a *versionAppender) hasRoomFor(value []byte) bool {
 // commitPart saves the pending versions up to the last with a value. If all are placeholders, which leave room for any
 // value, the last of them repeats the key's current value until the next transaction.
 func (a *versionAppender) commitPart(ctx context.Context) error {
+	if a.replacesHistory {
+		return fmt.Errorf("%w: %s, and its history exceeds one transaction", ErrDiverged, shiftedNumbersReason)
+	}
 	for index, version := range slices.Backward(a.pending) {
 		if version.value != nil {
 			return a.commitPending(ctx, index+1, false)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -43,14 +42,13 @@ func (f *fixture) testReimportAfterGrant(t *testing.T) {
 
 	vault.storeKey("key", "", first, second, third)
 	importVault(0)
-	require.Equal(t, []string{"1", "2", "2", "3"}, f.listVersionValues(t, key))
+	require.Equal(t, []string{"1", "2", "3"}, f.listVersionValues(t, key))
 	vault.storeKey("key", "", first, "destroyed", third)
 	importVault(0)
-	require.Equal(t, []string{"1", "removed", "removed", "3"}, f.listVersionValues(t, key))
+	require.Equal(t, []string{"1", "removed", "3"}, f.listVersionValues(t, key))
 
 	// A rollback is a change of this key, which no import may replace.
-	firstTime := f.getMetadata(t, key).Versions[0].CreatedAt.Format(time.RFC3339Nano)
-	f.requireStatus(t, 0, "kv", "rollback", key, "--at", firstTime)
+	f.requireStatus(t, 0, "kv", "rollback", key, "--version", fmt.Sprint(f.getMetadata(t, key).Versions[0].Version))
 	require.Contains(t, importVault(1), "1 skipped")
 }
 
@@ -131,10 +129,10 @@ func (f *fixture) testReimportAfterEarlierReleasesGrant(t *testing.T) {
 			continue
 		}
 		importVault(0)
-		require.Equal(t, []string{"1", "1", "2"}, f.listVersionValues(t, key))
+		require.Equal(t, []string{"1", "2"}, f.listVersionValues(t, key))
 		vault.storeKey("key", "", "destroyed", second)
 		importVault(0)
-		require.Equal(t, []string{"removed", "removed", "2"}, f.listVersionValues(t, key))
+		require.Equal(t, []string{"removed", "2"}, f.listVersionValues(t, key))
 		require.Contains(t, importVault(0), "1 unchanged")
 	}
 }
