@@ -15,7 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Permission is what a grant allows. A company with any permission but audit and backup can decrypt.
+// Permission is what a grant allows. A company with any permission but list, audit and backup can decrypt.
 type Permission uint8
 
 // Permissions. A company can give the last four only to its own identities.
@@ -26,6 +26,11 @@ const (
 	PermissionPut       Permission = restore.PermissionPut
 	PermissionReadWrite            = PermissionRead | PermissionWrite
 	PermissionReadPut              = PermissionRead | PermissionPut
+	// PermissionList shows names and metadata, as PermissionRead does, and obtains no data key. It needs protocol
+	// version 3.
+	PermissionList      Permission = restore.PermissionList
+	PermissionListPut              = PermissionList | PermissionPut
+	PermissionListWrite            = PermissionList | PermissionWrite
 	// PermissionAdmin, on a namespace, allows reads, writes and changes of its blocks and of all grants but admin.
 	PermissionAdmin Permission = restore.PermissionAdmin
 	// PermissionAudit, on a company scope, allows reading the company's audit logs and grants.
@@ -38,10 +43,11 @@ const (
 var permissionNames = map[Permission]string{
 	PermissionRead: "read", PermissionWrite: "write", PermissionReadWrite: "read-write", PermissionPut: "put",
 	PermissionReadPut: "read-put", PermissionAdmin: "admin", PermissionAudit: "audit", PermissionBackup: "backup",
-	PermissionAuditBackup: "audit-backup",
+	PermissionAuditBackup: "audit-backup", PermissionList: "list", PermissionListPut: "list-put",
+	PermissionListWrite: "list-write",
 }
 
-// String returns "read", "write", "read-write", "put", "read-put", "admin", "audit", "backup" or "audit-backup".
+// String returns the name that UnmarshalText accepts, such as "read", "read-write" or "list".
 func (p Permission) String() string {
 	if name, isValid := permissionNames[p.removeImplied()]; isValid {
 		return name
@@ -51,6 +57,9 @@ func (p Permission) String() string {
 
 // removeImplied clears the bits that another bit includes.
 func (p Permission) removeImplied() Permission {
+	if p&(PermissionRead|PermissionAdmin) != 0 {
+		p &^= PermissionList
+	}
 	switch {
 	case p&PermissionAdmin != 0:
 		return p &^ (PermissionReadWrite | PermissionPut)
@@ -214,7 +223,8 @@ func (s *Session) RevokeGrant(ctx context.Context, scope, grantee string) (Write
 }
 
 // GetPermissions returns all permissions of the session on a key, a prefix, a namespace or a company, or 0. Test the
-// result with &: it has the bits that a permission includes, such as PermissionPut with PermissionWrite.
+// result with &: it has the bits that a permission includes, such as PermissionPut with PermissionWrite. Only
+// a grant of list sets PermissionList, so test for it together with PermissionRead.
 func (s *Session) GetPermissions(ctx context.Context, name string) (Permission, error) {
 	state, err := s.GetPermissionState(ctx, name)
 	return state.Permissions, err

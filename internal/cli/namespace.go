@@ -156,6 +156,7 @@ func newGrantCommand() *cobra.Command {
 		Long: `Give access to a scope, or replace the grantee's grant there. The grantee's company can then decrypt its values,
 and no others. The first grant on a prefix or key saves each of its values as a new version, under a new data key.
 
+list shows names and metadata, and decrypts nothing. It needs protocol version 3.
 put only adds versions: it cannot delete, destroy, purge, prune or change a key's settings.
 admin, on a namespace, is read-write and can change its blocks and all grants but admin.
 audit and backup, on your company, allow ` + "`heptad audit` and `heptad backup create`" + `, and decrypt nothing.
@@ -171,7 +172,8 @@ Only identities of your own company can have admin, audit or backup.
 	}
 	var permission client.Permission
 	command.Flags().TextVar(&permission, "permission", client.PermissionRead,
-		"`PERMISSION` to give: read, write, read-write, put, read-put, admin, audit, backup or audit-backup")
+		"`PERMISSION` to give: read, write, read-write, put, read-put, list, list-put, list-write, admin, audit, "+
+			"backup or audit-backup")
 	lifetime := command.Flags().Duration("ttl", 0, "remove the grant after `DURATION` (default never)")
 	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		grantee, err := expandIdentity(session, call.arguments[1])

@@ -24,6 +24,11 @@ const (
 	permissionAudit  permission = restore.PermissionAudit
 	permissionBackup permission = restore.PermissionBackup
 	permissionAll               = permissionAny | permissionAdmin | permissionAudit | permissionBackup
+
+	// permissionList shows names and metadata. Its grantee obtains no data key, so it is in neither set above.
+	permissionList permission = restore.PermissionList
+	// permissionNames is the set that shows names and metadata.
+	permissionNames = permissionRead | permissionList
 )
 
 func getPermissions(grant *wire.Grant) permission { return permission(restore.GetPermissions(grant)) }

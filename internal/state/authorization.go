@@ -52,7 +52,7 @@ func (r *recordReader) authorizeAccess(
 	openingSequence := max(namespace.ownerTrust.GetChangeSequence(), namespace.record.UnblockSequence)
 	match, withdrawalSequence := grantMatch{required: required, sequence: math.MaxUint64}, openingSequence
 	for index, scope := range decision.chain.listScopes() {
-		if index > 0 && match.permissions == 0 {
+		if index > 0 && match.permissions&^permissionList == 0 {
 			decision.minScopeLength = uint32(len(scope.name))
 		}
 		match.addScope(scope, &identity.Identity)

@@ -136,7 +136,11 @@ func (e *executor) normalizeGrant(grant *wire.Grant) *wire.Grant {
 			CanPut: grant.GetCanPut() && e.rules.Has(rules.PutPermission),
 		}
 	}
-	if restore.GetPermissions(grant) > uint32(permissionAll) {
+	known := permissionAll
+	if e.rules.Has(rules.ProtocolVersion3) {
+		known |= permissionList
+	}
+	if restore.GetPermissions(grant) > uint32(known) {
 		return copyGrant(grant, 0)
 	}
 	return copyGrant(grant, getPermissions(grant))
@@ -146,14 +150,14 @@ func (e *executor) normalizeGrant(grant *wire.Grant) *wire.Grant {
 // its own identities, because only its own issuers journal their withdrawals for a restore (C5).
 func (e *executor) isGrantValid(scope string, grant *wire.Grant, member int) bool {
 	name, _ := operation.ParseGrantScope(scope)
-	allowed := permissionAny
+	allowed := permissionAny | permissionList
 	if operation.IsCompanyScope(scope) {
 		allowed = permissionAudit | permissionBackup
 	} else if name.Name == "" {
 		allowed |= permissionAdmin
 	}
 	if e.getCompanyName(member) != name.Company {
-		allowed &= permissionAny
+		allowed &= permissionAny | permissionList
 	}
 	permissions, isExpired := getPermissions(grant), grant.ExpiresAtNs != 0 && grant.ExpiresAtNs <= e.head.TimeNs
 	return permissions != 0 && permissions&^allowed == 0 && !isExpired && e.members.IsVoter(member)

@@ -276,8 +276,8 @@ func (q *queryEvaluator) applyExpiry(version *wire.VersionRecord) {
 
 // loadReadableKey returns the key's record with CODE_OK, its tombstone if any with CODE_NOT_FOUND,
 // or the reason for refusing the reader.
-func (q *queryEvaluator) loadReadableKey(name string) (*wire.KeyRecord, wire.Code) {
-	parsed, access := q.authorizeReader(operation.ParseKey, name, permissionRead)
+func (q *queryEvaluator) loadReadableKey(name string, required permission) (*wire.KeyRecord, wire.Code) {
+	parsed, access := q.authorizeReader(operation.ParseKey, name, required)
 	if access.code != wire.Code_CODE_OK {
 		return nil, access.code
 	}
@@ -305,7 +305,7 @@ func setVersionMetadata(value *wire.KeyValue, record *wire.KeyRecord, version *w
 
 // readValue fills value, which is empty. A change of its result needs a new keySummaryVersion.
 func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
-	record, code := q.loadReadableKey(query.GetKey())
+	record, code := q.loadReadableKey(query.GetKey(), permissionRead)
 	value.Code = code
 	setChangePosition(value, record)
 	if code != wire.Code_CODE_OK {
@@ -374,7 +374,7 @@ func (q *queryEvaluator) readValues(query *wire.MultiGetQuery) *wire.QueryResult
 }
 
 func (q *queryEvaluator) readMetadata(query *wire.MetadataQuery) *wire.QueryResult {
-	record, code := q.loadReadableKey(query.GetKey())
+	record, code := q.loadReadableKey(query.GetKey(), permissionNames)
 	if code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: code}
 	}

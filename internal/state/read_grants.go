@@ -19,7 +19,7 @@ func (q *queryEvaluator) readPermissions(query *wire.PermissionsQuery) *wire.Que
 			return &wire.QueryResult{Code: code}
 		}
 	}
-	name, applicable := cmp.Or(query.GetName(), q.getCompanyScope(subject)), permissionAny|permissionAdmin
+	name, applicable := cmp.Or(query.GetName(), q.getCompanyScope(subject)), permissionAny|permissionAdmin|permissionList
 	if operation.IsCompanyScope(name) {
 		applicable = permissionAudit | permissionBackup
 	}

@@ -58,7 +58,7 @@ func buildListStart(table byte, prefix, after string) (start []byte, isValid boo
 // listKeys depends only on which keys are present, so a put to a listed key changes neither its
 // result nor its last change. For that reason its budget does not count listed keys' values.
 func (q *queryEvaluator) listKeys(query *wire.ListQuery) *wire.QueryResult {
-	name, access := q.authorizeReader(operation.ParsePrefix, query.GetPrefix(), permissionRead)
+	name, access := q.authorizeReader(operation.ParsePrefix, query.GetPrefix(), permissionNames)
 	if access.code != wire.Code_CODE_OK {
 		return &wire.QueryResult{Code: access.code}
 	}
@@ -138,10 +138,10 @@ func (q *queryEvaluator) listNamespaces(query *wire.NamespaceListQuery) *wire.Qu
 	} else if !q.isOwnerOperator(subject, operation.Key{Company: query.Company}) {
 		terms = q.listOwnPrincipals(q.reader)
 	}
-	page, budget := &wire.ListPage{}, scanBudget{}
+	page, budget, usable := &wire.ListPage{}, scanBudget{}, permissionAny|permissionList
 	q.scanGrantedScopes(terms, prefix, query.After, func(key, value []byte) bool {
 		name := string(key[1:])
-		if _, access := q.authorizeSubject(subject, parse, name, permissionAny); access.code == wire.Code_CODE_OK {
+		if _, access := q.authorizeSubject(subject, parse, name, usable); access.code == wire.Code_CODE_OK {
 			page.Names = append(page.Names, name)
 		}
 		// Where the budget ends depends on the size of every record so far.

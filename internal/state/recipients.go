@@ -50,12 +50,14 @@ func (e *executor) shouldReceiveKeys(name string, record *wire.NamespaceRecord, 
 	return e.hasUnblockedGrant(record, blocked, member)
 }
 
-// hasUnblockedGrant reports whether member votes, and has a grant in record that no entry of blocked covers.
+// hasUnblockedGrant reports whether member votes, and has a grant in record, other than of list alone, that no entry
+// of blocked covers.
 func (r *recordReader) hasUnblockedGrant(record *wire.NamespaceRecord, blocked []string, member int) bool {
 	grantees := func(yield func(string) bool) {
 		for _, grant := range record.Grants {
 			isHeld := record.AreAllGrantsHeld || (grant.HeldPermissions != 0 && getUnheldPermissions(record, grant) == 0)
-			if !isHeld && !yield(grant.Grant.GetPrincipal()) {
+			isListOnly := getUnheldPermissions(record, grant) == permissionList
+			if !isHeld && !isListOnly && !yield(grant.Grant.GetPrincipal()) {
 				return
 			}
 		}

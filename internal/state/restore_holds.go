@@ -83,7 +83,8 @@ func (e *executor) applyHolds(name string, record *wire.NamespaceRecord) {
 	e.scanHolds(audit.GetOwner(name), name, wire.TrustKind_TRUST_KIND_GRANT_LIMIT, func(hold *wire.Hold) bool {
 		index, isFound := findGrant(record, hold.Change.GetPrincipal())
 		if isFound && record.Grants[index].Sequence < hold.Sequence {
-			record.Grants[index].HeldPermissions |= uint32(permissionAll) &^ hold.Change.GetPermissions()
+			holdable := permissionAll | getPermissions(record.Grants[index].Grant)
+			record.Grants[index].HeldPermissions |= uint32(holdable) &^ hold.Change.GetPermissions()
 		}
 		return true
 	})

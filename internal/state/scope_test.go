@@ -48,7 +48,7 @@ func TestInvalidScopesAndGrantsAreRejected(t *testing.T) {
 		f.buildScopeGrant(testScope, own, permissionAdmin, 0), f.buildScopeGrant(testNamespace, foreign, permissionAdmin, 0),
 		f.buildScopeGrant(testNamespace, own, permissionAudit, 0), f.buildScopeGrant("org1/", own, permissionRead, 0),
 		f.buildScopeGrant("org1/", foreign, permissionBackup, 0), f.buildScopeGrant(testScope, own, permissionRead, -time.Second),
-		f.buildScopeGrant(testScope, own, permissionRead|(permissionAll+1), 0),
+		f.buildScopeGrant(testScope, own, permissionRead|permissionList<<1, 0),
 	} {
 		f.requireWrite(wire.Code_CODE_INVALID, f.owner, invalid)
 	}

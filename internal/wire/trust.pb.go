@@ -161,7 +161,7 @@ type TrustChange struct {
 	Principal     string                 `protobuf:"bytes,5,opt,name=principal,proto3" json:"principal,omitempty"`
 	Fingerprint   []byte                 `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	BeforeS       int64                  `protobuf:"varint,7,opt,name=before_s,json=beforeS,proto3" json:"before_s,omitempty"`
-	Permissions   uint32                 `protobuf:"varint,8,opt,name=permissions,proto3" json:"permissions,omitempty"` // That the grant keeps: 1 is read, 2 write, 4 put, 8 admin, 16 audit and 32 backup.
+	Permissions   uint32                 `protobuf:"varint,8,opt,name=permissions,proto3" json:"permissions,omitempty"` // That the grant keeps: 1 is read, 2 write, 4 put, 8 admin, 16 audit, 32 backup and 64 list.
 	Key           *WrappingKey           `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -18,7 +18,7 @@ const (
 	// maxCostlyChangeCount bounds a statement's wrapping keys, whose chains a restore verifies, and its cutoffs, whose
 	// holds each confirmation reads.
 	maxCostlyChangeCount = 1024
-	allPermissions       = 63
+	allPermissions       = 127
 )
 
 // BuildConfirmationBytes returns what a root signs for a wire.ConfirmTrust. It names the key of the operator that

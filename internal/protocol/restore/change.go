@@ -18,6 +18,7 @@ const (
 	PermissionAdmin
 	PermissionAudit
 	PermissionBackup
+	PermissionList
 )
 
 // GetPermissions returns the permissions of grant, which may be nil.
@@ -35,9 +36,9 @@ func GetPermissions(grant *wire.Grant) (permissions uint32) {
 	return permissions
 }
 
-// FormatDelegations returns " admin=true", " audit=true" and " backup=true" for each of these that is in permissions.
+// FormatDelegations returns " admin=true", " audit=true", " backup=true" and " list=true" for those in permissions.
 func FormatDelegations(permissions uint32) (text string) {
-	for index, name := range []string{"admin", "audit", "backup"} {
+	for index, name := range []string{"admin", "audit", "backup", "list"} {
 		if permissions&(PermissionAdmin<<index) != 0 {
 			text += " " + name + "=true"
 		}
