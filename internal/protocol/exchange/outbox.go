@@ -36,6 +36,16 @@ func (o *Outbox) Add(kind Kind, payload wire.Encodable) (isBulk bool) {
 		o.Sink.SendBulk(appendSizedItem(make([]byte, 0, size+maxItemHeaderBytes), kind, payload, size))
 		return true
 	}
+	o.addSmall(kind, payload, size)
+	return false
+}
+
+// AddInOrder is Add for an item that no later one may overtake, whatever its size.
+func (o *Outbox) AddInOrder(kind Kind, payload wire.Encodable) {
+	o.addSmall(kind, payload, payload.SizeVT())
+}
+
+func (o *Outbox) addSmall(kind Kind, payload wire.Encodable, size int) {
 	if o.GetByteCount()+size > fullMessageBytes {
 		o.Flush()
 	}
@@ -43,7 +53,6 @@ func (o *Outbox) Add(kind Kind, payload wire.Encodable) (isBulk bool) {
 		o.message = buffers.Get().(*[]byte)
 	}
 	*o.message = appendSizedItem(*o.message, kind, payload, size)
-	return false
 }
 
 // AddBehindBulk sends an item as a bulk message whatever its size, so that it overtakes no earlier item.
@@ -64,6 +73,13 @@ func (o *Outbox) GetByteCount() int {
 func (o *Outbox) Flush() {
 	if o.message != nil {
 		o.Sink.Send(*o.message)
+		o.Discard()
+	}
+}
+
+// Discard drops the collected items.
+func (o *Outbox) Discard() {
+	if o.message != nil {
 		*o.message = (*o.message)[:0]
 		buffers.Put(o.message)
 		o.message = nil

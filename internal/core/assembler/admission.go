@@ -1,0 +1,178 @@
+package assembler
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/fairqueue"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A request waits for room for up to maxBurstWait, which covers a burst or a member's pause. Once its class's queue
+	// has not been empty for that long, a longer wait would make every request late, so it waits for overloadWaitFactor
+	// times the class's target delay.
+	maxBurstWait       = 250 * time.Millisecond
+	overloadWaitFactor = 3
+	// maxLinkBacklogBytes is the unsent data at which a link takes no further request. Bulk ones stop at half of it.
+	maxLinkBacklogBytes = 8 << 20
+	// maxHostBacklogBytes is the unsent data at which a host's requests are refused.
+	maxHostBacklogBytes = 8 << 20
+	// maxRetainedBytes bounds the contents and results of all open requests, but for those that arrive for the admitted
+	// ones. One host, or all hosts without an account, get a quarter of it. Requests of up to smallContentBytes are
+	// exempt.
+	maxRetainedBytes  = 256 << 20
+	smallContentBytes = 4 << 10
+
+	turnCost = 16
+	// ownCompanyWeight is the share of the gateway's own hosts beside those of each other company.
+	ownCompanyWeight = 8
+	maxDebtCost      = 4 << 10
+)
+
+// admission sheds load once, before the fan-out, so that no member works on a request that another has dropped (F3).
+// Each class has its own windows and queue.
+type admission struct {
+	queues [exchange.ClassCount]classQueue
+	// flows holds those below the classes that are not empty.
+	flows map[flowKey]*flow
+	// anonymousBytes is the part of retainedBytes that hosts without an account hold.
+	retainedBytes, anonymousBytes int
+}
+
+type classQueue struct {
+	root fairqueue.Flow[*request]
+	// busyTime is when the queue stopped being empty.
+	busyTime instant
+}
+
+// flowKey names a company's flow, with an account that account's, and with a route also that host's.
+type flowKey struct {
+	class      wire.RequestClass
+	company    int
+	hasAccount bool
+	account    exchange.Account
+	route      uint32
+}
+
+// flow is a node of the tree in which companies, their accounts and their hosts take turns.
+type flow struct {
+	fairqueue.Flow[*request]
+	key    flowKey
+	parent *flow
+}
+
+// canRetain reports whether the gateway has the memory for another request of the host.
+func (h *Host) canRetain(contentBytes int) bool {
+	a := &h.gateway.admission
+	switch {
+	case h.openRequestCount >= exchange.MaxOpenRequestCount, h.outbox.Sink.GetQueuedBytes() > maxHostBacklogBytes:
+		return false
+	case contentBytes <= smallContentBytes:
+		return true
+	case h.account == 0 && a.anonymousBytes > maxRetainedBytes/4:
+		return false
+	}
+	return a.retainedBytes <= maxRetainedBytes && h.retainedBytes <= maxRetainedBytes/4
+}
+
+// chargeBytes takes a change of the memory that a request retains.
+func (r *request) chargeBytes(byteCount int) {
+	a := &r.gateway.admission
+	r.retainedBytes += byteCount
+	r.host.retainedBytes += byteCount
+	if a.retainedBytes += byteCount; r.isAnonymous {
+		a.anonymousBytes += byteCount
+	}
+}
+
+// admit sends a new request, or queues it.
+func (r *request) admit() {
+	g := r.gateway
+	queue := &g.admission.queues[r.class]
+	if queue.root.IsEmpty() {
+		if g.hasRoom(r.class) {
+			r.start()
+			return
+		}
+		queue.busyTime = g.now
+	}
+	key := flowKey{class: r.class, company: r.host.account.GetCompany()}
+	r.flow = g.findOrAddFlow(key, nil)
+	key.hasAccount, key.account = true, r.host.account
+	r.flow = g.findOrAddFlow(key, r.flow)
+	key.route = r.host.route
+	r.flow, r.queueEntry.Value = g.findOrAddFlow(key, r.flow), r
+	r.flow.PushEntry(&r.queueEntry)
+	r.waitForRoom()
+}
+
+func (g *Gateway) findOrAddFlow(key flowKey, parent *flow) *flow {
+	if existing := g.admission.flows[key]; existing != nil {
+		return existing
+	}
+	added, share := &flow{key: key, parent: parent}, fairqueue.Share{Quantum: turnCost, MaxDebt: maxDebtCost}
+	switch {
+	case parent != nil:
+		added.Attach(&parent.Flow, share)
+	case key.company == g.config.Company:
+		share.Quantum *= ownCompanyWeight
+		fallthrough
+	default:
+		added.Attach(&g.admission.queues[key.class].root, share)
+	}
+	g.admission.flows[key] = added
+	return added
+}
+
+func (r *request) leaveQueue() {
+	r.flow.Remove(&r.queueEntry)
+	for ; r.flow != nil && r.flow.IsEmpty(); r.flow = r.flow.parent {
+		delete(r.gateway.admission.flows, r.flow.key)
+	}
+	r.flow = nil
+}
+
+// waitForRoom refuses a queued request whose time is over, and otherwise wakes it then.
+func (r *request) waitForRoom() {
+	g := r.gateway
+	overloadTime := g.admission.queues[r.class].busyTime + maxBurstWait
+	refusalTime := max(overloadTime, r.arrivalTime+overloadWaitFactor*targetDelays[r.class])
+	if g.now < refusalTime && !r.host.isClosed() {
+		g.requests.wakeAt(r, refusalTime)
+		return
+	}
+	r.leaveQueue()
+	r.fail(wire.EndReason_END_REASON_OVERLOADED)
+}
+
+func (g *Gateway) admitQueuedRequests() {
+	for class := range g.admission.queues {
+		for root := &g.admission.queues[class].root; !root.IsEmpty() && g.hasRoom(wire.RequestClass(class)); {
+			r, _ := root.Peek()
+			r.flow.Charge(int64(r.cost))
+			r.leaveQueue()
+			r.start()
+		}
+	}
+}
+
+// hasRoom reports whether q creditors have room, or all if there are fewer. It does not look at whom a request names,
+// so that none for a slow member can block its class.
+func (g *Gateway) hasRoom(class wire.RequestClass) bool {
+	creditors := g.getRanking().creditors
+	neededCount := min(g.config.GetMembers().GetQuorumSize(), creditors.GetCount())
+	for member := range creditors.All() {
+		if l := g.links[member]; l.windows[class].hasRoom() && !l.isBacklogged(class) {
+			neededCount--
+		}
+	}
+	return neededCount <= 0
+}
+
+func (l *link) isBacklogged(class wire.RequestClass) bool {
+	if class == wire.RequestClass_REQUEST_CLASS_BULK {
+		return l.outbox.Sink.GetQueuedBytes() > maxLinkBacklogBytes/2
+	}
+	return l.outbox.Sink.GetQueuedBytes() > maxLinkBacklogBytes
+}

@@ -1,0 +1,182 @@
+package assembler
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	capacityPerSecond = 10_000
+	readDeadline      = 150 * ms
+)
+
+// fleet is many hosts of members with a limited capacity.
+type fleet struct {
+	*network
+	hosts  []*fakeHost
+	random *rand.Rand
+}
+
+func newFleet(t *testing.T) *fleet {
+	f := &fleet{network: newWarmNetwork(t), random: rand.New(rand.NewPCG(1, 2))}
+	for _, member := range f.members {
+		member.rowDuration = time.Second / capacityPerSecond
+	}
+	for range 500 {
+		f.hosts = append(f.hosts, f.addHost())
+	}
+	return f
+}
+
+// runLoad sends reads as a Poisson process, at a multiple of the capacity.
+func (f *fleet) runLoad(load float64, duration time.Duration) (sent []*sentRequest) {
+	for endTime := f.now + duration; f.now < endTime; {
+		sent = append(sent, f.hosts[f.random.IntN(len(f.hosts))].sendRead(1))
+		f.runFor(time.Duration(f.random.ExpFloat64() * float64(time.Second) / (load * capacityPerSecond)))
+	}
+	return sent
+}
+
+func countWithin(sent []*sentRequest, deadline time.Duration) (count int) {
+	for _, request := range sent {
+		if request.latency != 0 && request.latency <= deadline {
+			count++
+		}
+	}
+	return count
+}
+
+func checkAllWithin(t *testing.T, sent []*sentRequest, deadline time.Duration) {
+	t.Helper()
+	if count := countWithin(sent, deadline); count != len(sent) {
+		t.Fatalf("%d of %d reads took at most %s", count, len(sent), deadline)
+	}
+}
+
+func TestOverloadKeepsTheCapacityOnTimeAndEndsWithItsCause(t *testing.T) {
+	t.Parallel()
+	for name, corrupt := range map[string]func(*fakeMember){
+		"correct members": func(*fakeMember) {},
+		// They would give every window room if their credit counted.
+		"two members answer falsely and at once": func(m *fakeMember) { m.rowDuration, m.falseValue = 0, "false " },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t)
+			corrupt(f.members[2])
+			corrupt(f.members[4])
+			f.runLoad(0.8, 2*time.Second)
+			rowCount := f.gateway.statistics.RowCount
+			overload := f.runLoad(3, 5*time.Second)
+			rowCount = f.gateway.statistics.RowCount - rowCount
+			f.runLoad(0.8, 500*ms)
+			afterward := f.runLoad(0.8, time.Second)
+			f.runFor(time.Second)
+			onTimeCount := countWithin(overload, readDeadline)
+			t.Logf("on_time=%.3f of the capacity, rows_per_timely_read=%.2f",
+				float64(onTimeCount)/(5*capacityPerSecond), float64(rowCount)/float64(onTimeCount))
+			if onTimeCount < 5*capacityPerSecond*9/10 || float64(rowCount) > 1.15*memberCount*float64(onTimeCount) {
+				t.Fatalf("on_time_count=%d row_count=%d in 5 s", onTimeCount, rowCount)
+			}
+			checkAllWithin(t, afterward, readDeadline)
+			f.checkIdle()
+		})
+	}
+}
+
+func TestSuddenDoubleLoadAndAMembersPauseRefuseNothing(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	sent := append(f.runLoad(0.4, time.Second), f.runLoad(0.8, time.Second)...)
+	for _, member := range f.members[:3] {
+		member.busyTime = f.now + 60*ms
+	}
+	sent = append(sent, f.runLoad(0.5, time.Second)...)
+	f.runFor(time.Second)
+	checkAllWithin(t, sent, readDeadline)
+}
+
+func TestSlowMemberIsSkippedAndDelaysNobody(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.members[1].rowDuration *= 10
+	sent := f.runLoad(0.8, 2*time.Second)
+	f.runFor(time.Second)
+	checkAllWithin(t, sent, 50*ms)
+	if count := f.gateway.statistics.RowCount; float64(count) > 6.5*float64(len(sent)) {
+		t.Fatalf("row_count=%d for %d reads, expected few for the slow member", count, len(sent))
+	}
+}
+
+func TestSkippedMemberIsAskedOnceAQuorumNeedsIt(t *testing.T) {
+	n := newWarmNetwork(t)
+	n.members[1].sink.queuedBytes = maxLinkBacklogBytes + 1
+	n.members[2].changeAnswer, n.members[3].changeAnswer = omitAnswer, omitAnswer
+	n.sendReads(n.addHost(), 1, time.Second)[0].checkResult(t, "value 0", 2*39*ms+3*lateMargin)
+}
+
+func TestFloodingHostGetsOnlyWhatTheOthersLeave(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	flooder := f.addHost()
+	var flood func()
+	flood = func() {
+		if flooder.sendRead(32); f.now < 5*time.Second {
+			f.schedule(ms/4, flood)
+		}
+	}
+	f.runLoad(0.3, time.Second)
+	flood()
+	f.runLoad(0.3, time.Second)
+	sent := f.runLoad(0.3, 2*time.Second)
+	f.runFor(2 * time.Second)
+	checkAllWithin(t, sent, 80*ms)
+	f.checkIdle()
+}
+
+func TestRevocationPassesAFullWindowOfReads(t *testing.T) {
+	n := newWarmNetwork(t)
+	for _, member := range n.members {
+		member.changeAnswer = func(row *wire.RequestRow, answer *wire.AnswerRow) bool { return answer.Signature != nil }
+	}
+	host := n.addHost()
+	for range 10 {
+		host.sendRead(wire.MaxFrameLength)
+	}
+	sent := host.send(
+		&wire.RequestContent{Class: wire.RequestClass_REQUEST_CLASS_REVOCATION, Write: []byte{1}},
+		&wire.HostRequest{},
+	)
+	n.runFor(time.Second)
+	sent.checkResult(t, "value 0", 41*ms)
+	if count := n.gateway.statistics.RefusedCount; count != 6 {
+		t.Fatalf("refused_count=%d, expected the 6 requests beyond the window", count)
+	}
+	n.runFor(readLifetime)
+	n.checkIdle()
+}
+
+func TestHostsOpenRequestsAndRetainedBytesAreBounded(t *testing.T) {
+	n := newWarmNetwork(t)
+	for _, member := range n.members {
+		member.sink.deliver = func([]byte) {}
+	}
+	small, large := n.addHost(), n.addHost()
+	for range 2 * exchange.MaxOpenRequestCount {
+		small.sendRead(1)
+		large.send(
+			&wire.RequestContent{Class: wire.RequestClass_REQUEST_CLASS_BULK, Write: make([]byte, 1<<20)},
+			&wire.HostRequest{},
+		)
+	}
+	if small.openRequestCount != exchange.MaxOpenRequestCount || large.retainedBytes > maxRetainedBytes/4+2<<20 {
+		t.Fatalf("open_requests=%d retained_bytes=%d", small.openRequestCount, large.retainedBytes)
+	}
+	large.Close()
+	n.runFor(2 * writeLifetime)
+	n.checkIdle()
+}

@@ -1,0 +1,137 @@
+package assembler
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+)
+
+const (
+	rankingInterval = 20 * time.Millisecond
+	// A sample moves an average by one averageWeight-th of their difference.
+	averageWeight = 16
+	// maxLatency is the sample of a row without an answer.
+	maxLatency = 300 * time.Millisecond
+	// A source that fails counts as up to maxSourcePenalty farther away. That halves in each sourcePenaltyHalfLife.
+	maxSourcePenalty      = time.Second
+	sourcePenaltyHalfLife = 2 * time.Second
+	// A member gives credit while it has been in a quorum within creditPeriod of the latest one (F3).
+	creditPeriod = time.Second
+	// minUpdateLatency is the quorum's latency above which a second round costs more than updates do (R5).
+	minUpdateLatency = 10 * time.Millisecond
+	// lateMargin is added to a latency before an answer is overdue.
+	lateMargin = 10 * time.Millisecond
+)
+
+// health is what a gateway has measured of a member. It only affects whom the gateway asks and waits for.
+type health struct {
+	// latency is zero until the first sample.
+	latency       time.Duration
+	sourcePenalty time.Duration
+	// disagreement is the recent share of decided requests in whose quorums the member's answer had no part.
+	disagreement  float64
+	agreementTime instant
+}
+
+func newHealth(now instant) health { return health{agreementTime: now} }
+
+func (h *health) recordLatency(sample time.Duration) {
+	if sample = min(sample, maxLatency); h.latency == 0 {
+		h.latency = sample
+	}
+	h.latency += (sample - h.latency) / averageWeight
+}
+
+func (h *health) recordAgreement(now instant, hasAgreed bool) {
+	sample := 1.0
+	if hasAgreed {
+		sample, h.agreementTime = 0, now
+	}
+	h.disagreement += (sample - h.disagreement) / averageWeight
+}
+
+func (h *health) recordFailedSource() {
+	h.sourcePenalty += (maxSourcePenalty - h.sourcePenalty) / averageWeight
+}
+
+func (h *health) isSuspect() bool { return h.disagreement > 0.5 }
+
+// getSourceDistance puts a member last until it has answered.
+func (h *health) getSourceDistance() time.Duration {
+	if h.isSuspect() || h.latency == 0 {
+		return 2 * maxSourcePenalty
+	}
+	return h.latency + h.sourcePenalty
+}
+
+// ranking summarizes the health of the links.
+type ranking struct {
+	refreshTime instant
+	// sources has the linked members, the best source of results first.
+	sources []int
+	// suspects mostly disagree with the quorum, and creditors are the members whose windows count.
+	suspects, creditors quorum.MemberSet
+	// quorumLatency is that of the farthest member that a quorum needs.
+	quorumLatency time.Duration
+}
+
+func (g *Gateway) getRanking() *ranking {
+	if g.now-g.ranking.refreshTime >= rankingInterval {
+		g.refreshRanking()
+	}
+	return &g.ranking
+}
+
+func (g *Gateway) refreshRanking() {
+	decay := math.Exp2(-float64(g.now-g.ranking.refreshTime) / float64(sourcePenaltyHalfLife))
+	result := ranking{refreshTime: g.now, sources: g.ranking.sources[:0]}
+	var latestAgreementTime instant
+	for member := range g.statistics.LinkedMembers.All() {
+		health := &g.links[member].health
+		health.sourcePenalty = time.Duration(float64(health.sourcePenalty) * decay)
+		latestAgreementTime = max(latestAgreementTime, health.agreementTime)
+		if result.sources = append(result.sources, member); health.isSuspect() {
+			result.suspects.Add(member)
+		}
+	}
+	slices.SortStableFunc(result.sources, func(first, second int) int {
+		return cmp.Compare(g.getSourceDistance(first), g.getSourceDistance(second))
+	})
+	quorumSize := g.config.GetMembers().GetQuorumSize()
+	for rank, member := range result.sources {
+		health := &g.links[member].health
+		if rank < quorumSize {
+			result.quorumLatency = max(result.quorumLatency, health.latency)
+		}
+		if latestAgreementTime-health.agreementTime <= creditPeriod {
+			result.creditors.Add(member)
+		}
+	}
+	if result.creditors.GetCount() < quorumSize {
+		result.creditors = g.statistics.LinkedMembers
+	}
+	g.ranking = result
+}
+
+// getSourceDistance prefers the gateway's own member to one that is nearly as close, because its results leave no
+// company.
+func (g *Gateway) getSourceDistance(member int) time.Duration {
+	distance := g.links[member].health.getSourceDistance()
+	if member == g.config.Company {
+		distance -= lateMargin
+	}
+	return distance
+}
+
+// findNearest returns the best source among candidates, or -1.
+func (r *ranking) findNearest(candidates quorum.MemberSet) int {
+	for _, member := range r.sources {
+		if candidates.Has(member) {
+			return member
+		}
+	}
+	return -1
+}

@@ -1,0 +1,98 @@
+package assembler
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A member is congested if every row of a class has waited longer than the class's target during one windowInterval.
+	// A pause leaves a queue that is gone sooner.
+	windowInterval = 100 * time.Millisecond
+	// The window of a member that was not congested during the last calmPeriod has room for a sudden calmHeadroom times
+	// the load. Otherwise it grows by congestedHeadroom per interval.
+	calmPeriod        = time.Second
+	calmHeadroom      = 2.5
+	congestedHeadroom = 1.1
+	// windowDecay is how much of its unused size a window keeps per interval.
+	windowDecay = 0.95
+	// Windows are in units of cost, of which a small read has one.
+	minCalmWindow      = 1024
+	minCongestedWindow = 16
+	// maxTransitTime bounds the time outside the member's queue for which a window has room.
+	maxTransitTime = time.Second
+)
+
+// targetDelays is the queueing delay at a member that an overload settles at, by class.
+var targetDelays = [exchange.ClassCount]time.Duration{
+	wire.RequestClass_REQUEST_CLASS_READ:       10 * time.Millisecond,
+	wire.RequestClass_REQUEST_CLASS_REVOCATION: 50 * time.Millisecond,
+	wire.RequestClass_REQUEST_CLASS_WRITE:      30 * time.Millisecond,
+	wire.RequestClass_REQUEST_CLASS_SESSION:    100 * time.Millisecond,
+	wire.RequestClass_REQUEST_CLASS_BULK:       100 * time.Millisecond,
+}
+
+// window bounds the cost of the first rows of one class that a member has not answered (F3). In an overload its size is
+// the rate at which the member answers, times the rows' time in transit plus the target delay. By Little's law, the
+// member's queue then has that delay.
+type window struct {
+	targetDelay time.Duration
+	size        float64
+	openCost    int
+	// calmTime is calmPeriod after the last congested interval.
+	calmTime instant
+
+	// These describe the answers of the current interval.
+	startTime    instant
+	answeredCost int
+	minDelay     time.Duration
+	// transitSum adds each answer's cost times its seconds outside the member's queue.
+	transitSum float64
+}
+
+func newWindow(class wire.RequestClass, now instant) window {
+	return window{targetDelay: targetDelays[class], size: minCalmWindow, startTime: now, minDelay: never}
+}
+
+func (w *window) hasRoom() bool { return float64(w.openCost) < w.size }
+
+// isExceeded reports a member that is so far behind the quorum that it is not asked.
+func (w *window) isExceeded() bool { return float64(w.openCost) >= 1.5*w.size }
+
+// recordAnswer takes a row's time from its sending, and the part of it that the member reports as its queue.
+func (w *window) recordAnswer(now instant, cost int, latency, queueDelay time.Duration) {
+	w.openCost -= cost
+	w.answeredCost += cost
+	w.minDelay = min(w.minDelay, queueDelay)
+	w.transitSum += float64(cost) * min(max(0, latency-queueDelay), maxTransitTime).Seconds()
+	w.finishInterval(now)
+}
+
+// recordRejection takes a row that the member has dropped for its load. That adds nothing to its rate.
+func (w *window) recordRejection(now instant, cost int) {
+	w.openCost -= cost
+	w.finishInterval(now)
+}
+
+func (w *window) finishInterval(now instant) {
+	if now-w.startTime >= windowInterval {
+		w.resize(now)
+		w.startTime, w.answeredCost, w.minDelay, w.transitSum = now, 0, never, 0
+	}
+}
+
+func (w *window) resize(now instant) {
+	neededSize := (w.transitSum + float64(w.answeredCost)*w.targetDelay.Seconds()) / (now - w.startTime).Seconds()
+	hasStalled := now-w.startTime >= 2*windowInterval // Its rate says nothing about the member's capacity.
+	switch {
+	case w.minDelay > w.targetDelay && hasStalled:
+	case w.minDelay > w.targetDelay:
+		w.size, w.calmTime = max(minCongestedWindow, neededSize), now+calmPeriod
+	case now < w.calmTime:
+		w.size = max(congestedHeadroom*neededSize, w.size)
+	default:
+		w.size = max(minCalmWindow, calmHeadroom*neededSize, windowDecay*w.size)
+	}
+}
