@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/admission"
@@ -55,6 +56,8 @@ type Conn struct {
 	HandshakeContext context.Context
 	// isLink is guarded by the acceptor's mutex.
 	isLink bool
+	// onClose is not nil once the connection is retained.
+	onClose atomic.Pointer[func()]
 }
 
 // Run calls serve on a new goroutine for each connection. When ctx ends it closes the listener and
@@ -78,8 +81,10 @@ func (a *Acceptor) Run(ctx context.Context, serve func(context.Context, *Conn)) 
 		accepted := a.addConnection(ctx, tcp)
 		connections.Go(func() {
 			defer context.AfterFunc(ctx, accepted.close)()
-			defer a.removeConnection(accepted)
 			serve(ctx, accepted)
+			if accepted.onClose.Load() == nil {
+				a.removeConnection(accepted)
+			}
 		})
 	}
 }
@@ -150,6 +155,26 @@ func (c *Conn) moveBetween(source, target *list.List) {
 func (c *Conn) close() {
 	_ = c.TCP.Close()
 	c.cancel()
+	if onClose := c.onClose.Load(); onClose != nil {
+		(*onClose)()
+	}
+}
+
+// Retain keeps the connection open and counted after the serve function of Run has returned, for a new owner such as an
+// event loop. That owner calls Release at the connection's end, also after Run has ended. A timeout or an eviction
+// calls onClose, which must make the owner close the connection. It must not block, and may be called repeatedly.
+func (c *Conn) Retain(onClose func()) {
+	c.onClose.Store(&onClose)
+	if c.HandshakeContext.Err() != nil {
+		onClose()
+	}
+}
+
+// Release closes and removes a retained connection. It may be repeated.
+func (c *Conn) Release() {
+	ignoreClose := func() {}
+	c.onClose.Store(&ignoreClose)
+	c.acceptor.removeConnection(c)
 }
 
 // MarkServed records that an unauthenticated connection has had an answer, as to the issuer check of a login.

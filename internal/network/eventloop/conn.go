@@ -29,11 +29,12 @@ type Receiver interface {
 // OpenFunc is called on the loop with an adopted connection, before its first message. It may already send.
 type OpenFunc func(conn *Conn) Receiver
 
-// Conn is a connection of a Loop. Its methods never block, and may be called only on the loop's goroutine. They are
-// harmless after the connection has closed.
+// Conn is a plain connection or a striped link of a Loop. Its methods never block, and may be called only on the
+// loop's goroutine. They are harmless after the connection has closed.
 type Conn struct {
 	loop     *Loop
 	base     *socket
+	link     *link // Nil for a plain connection.
 	receiver Receiver
 	closeErr error
 
@@ -95,6 +96,9 @@ func (c *Conn) SendMessage(message transport.Message) error {
 		return c.closeErr
 	}
 	c.scheduleWrite()
+	if c.link != nil && c.link.core.IsSendingStream() {
+		return c.link.core.Queue(message)
+	}
 	return c.base.Queue(message)
 }
 
@@ -105,16 +109,26 @@ func (c *Conn) SendBulk(message []byte) error {
 		return c.closeErr
 	}
 	c.scheduleWrite()
+	if c.link != nil {
+		if err := c.link.core.SendBulkBarrier(); err != nil {
+			return err
+		}
+	}
 	return c.base.QueueBulk(message)
 }
 
 // GetQueuedBytes returns the size of the messages of Send that the kernel has not accepted.
-func (c *Conn) GetQueuedBytes() int { return c.base.GetQueuedBytes() }
+func (c *Conn) GetQueuedBytes() int {
+	if c.link != nil {
+		return c.base.GetQueuedBytes() + c.link.core.GetQueuedBytes()
+	}
+	return c.base.GetQueuedBytes()
+}
 
 // GetQueuedBulkBytes returns the size of what waits of the messages of SendBulk.
 func (c *Conn) GetQueuedBulkBytes() int { return c.base.GetQueuedBulkBytes() }
 
-// GetIncompleteBytes returns how many bytes of incomplete messages have arrived.
+// GetIncompleteBytes returns how many bytes of incomplete messages have arrived, except on stripes.
 func (c *Conn) GetIncompleteBytes() int { return c.base.GetIncompleteBytes() }
 
 // CallWhenDrained makes the loop call function once, in a later turn, after the two queues together have had at most
@@ -137,7 +151,7 @@ func (c *Conn) ResumeReads() {
 	}
 }
 
-// SetOptions replaces the options that transport.Conn.SetOptions replaces.
+// SetOptions replaces the options that transport.Conn.SetOptions replaces. It is for plain connections only.
 func (c *Conn) SetOptions(options transport.Options) {
 	c.base.SetOptions(options)
 	c.scheduleTimer(c.loop.now)
@@ -158,11 +172,14 @@ func (c *Conn) Close(cause error) {
 	c.closeErr, c.onDrained = cmp.Or(cause, transport.ErrClosed), nil
 	heap.Remove(&c.loop.timers, c.timerIndex)
 	c.base.close()
+	if c.link != nil {
+		c.link.close()
+	}
 	c.loop.callbacks.add(func() { c.receiver.HandleClose(c.closeErr) })
 }
 
 func (c *Conn) scheduleRead() {
-	if !c.isInReadList && !c.isPaused {
+	if !c.isInReadList {
 		c.isInReadList = true
 		c.loop.readList.add(c)
 	}
@@ -175,26 +192,47 @@ func (c *Conn) scheduleWrite() {
 	}
 }
 
-func (c *Conn) canRead() bool { return c.readBudget > 0 && !c.isPaused && c.closeErr == nil }
+func (c *Conn) canRead() bool { return c.readBudget > 0 && c.closeErr == nil }
 
-// readMessages delivers the messages of one turn.
-func (c *Conn) readMessages() {
-	c.isInReadList, c.readBudget = false, readBudgetBytes
-	for {
-		message, _ := c.base.readFrame(c.loop.readBuffer)
-		if message == nil {
-			break
-		}
-		c.deliverMessage(message)
-	}
-	c.base.ReleaseBuffer(c.loop.readBuffer)
+// runWithBudget calls readFrames, and schedules another turn if that has used up budgetBytes.
+func (c *Conn) runWithBudget(budgetBytes int, readFrames func()) {
+	c.readBudget = budgetBytes
+	readFrames()
 	if c.readBudget <= 0 {
 		c.scheduleRead()
 	}
 }
 
+// readMessages delivers the messages of one turn.
+func (c *Conn) readMessages() {
+	c.isInReadList = false
+	if c.link != nil {
+		c.link.readMessages()
+		return
+	}
+	c.runWithBudget(readBudgetBytes, func() {
+		for !c.isPaused {
+			message, _ := c.base.readFrame(c.loop.readBuffer)
+			if message == nil {
+				break
+			}
+			c.deliverMessage(message)
+		}
+	})
+	c.base.ReleaseBuffer(c.loop.readBuffer)
+}
+
+// isReadingBase reports whether input of the base connection would be consumed.
+func (c *Conn) isReadingBase() bool {
+	if c.link != nil && c.link.core.IsReceivingStream() {
+		return !c.link.core.HasBulkMessage()
+	}
+	return !c.isPaused
+}
+
 func (c *Conn) deliverMessage(message []byte) {
-	c.loop.pacer.addMessage(c.loop.now, c.loop.now.Sub(c.lastMessageTime))
+	// A sender that waits for each reply waits for at least a round trip, however many others share its link.
+	c.loop.pacer.addMessage(c.loop.now, max(c.loop.now.Sub(c.lastMessageTime), c.GetRoundTrip()))
 	c.lastMessageTime = c.loop.now
 	c.receiver.HandleMessage(message)
 }
@@ -202,6 +240,9 @@ func (c *Conn) deliverMessage(message []byte) {
 // writeOutput makes the writes of one turn.
 func (c *Conn) writeOutput() {
 	c.isInWriteList = false
+	if c.link != nil {
+		c.link.writeSegments()
+	}
 	c.base.writeOutput()
 	if function := c.onDrained; function != nil && c.GetQueuedBytes()+c.GetQueuedBulkBytes() <= c.drainedBytes {
 		c.onDrained = nil
@@ -217,15 +258,19 @@ func (c *Conn) writeOutput() {
 // of its turn, so a pause of this process does not make a connection look idle.
 func (c *Conn) handleTimer() {
 	options := c.base.GetOptions()
-	hasIdleTimeout := options.IdleTimeout > 0 && !c.isPaused
+	hasIdleTimeout := options.IdleTimeout > 0 && c.isReadingBase()
 	if hasIdleTimeout && c.scheduleTimeout(c.base.lastReadTime, options.IdleTimeout) {
 		c.Close(fmt.Errorf("no byte has arrived for %s: %w", options.IdleTimeout, os.ErrDeadlineExceeded))
 	}
 	if options.KeepaliveInterval > 0 && c.scheduleTimeout(c.base.lastWriteTime, options.KeepaliveInterval) {
 		if !c.base.hasOutput() {
-			_ = c.Send(nil) // An empty queue accepts it.
+			_ = c.base.Queue(transport.Encoded(nil)) // An empty queue accepts it.
+			c.scheduleWrite()
 		}
 		c.scheduleTimeout(c.loop.now, options.KeepaliveInterval)
 	}
 	c.base.checkWriteTimeout()
+	if c.link != nil {
+		c.link.handleTimer()
+	}
 }

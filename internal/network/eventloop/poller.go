@@ -40,10 +40,8 @@ func (*channelPoller) convertConn(net.Conn) (device, error) { return nil, nil }
 func (*channelPoller) pollSockets() {}
 
 func (p *channelPoller) waitForEvent(deadline time.Time) {
-	select {
-	case <-p.wakeups:
-	case <-time.After(time.Until(deadline)):
-	}
+	defer time.AfterFunc(time.Until(deadline), p.wake).Stop()
+	<-p.wakeups
 }
 
 func (*channelPoller) sleepUntil(deadline time.Time) { time.Sleep(time.Until(deadline)) }

@@ -22,6 +22,10 @@ type socket struct {
 	isBlocked bool
 	// lastReadTime and lastWriteTime are those of the latest bytes.
 	lastReadTime, lastWriteTime time.Time
+	// readCount counts the reads that have returned bytes.
+	readCount uint64
+	// heldSegment, if not nil, is the frame of a stripe that did not fit the link's window.
+	heldSegment []byte
 	// While output waits, writtenBytes have been accepted since writeStartTime. That is zero without waiting output.
 	writeStartTime time.Time
 	writtenBytes   int
@@ -109,6 +113,9 @@ func (s *socket) writeOutput() {
 
 // checkWriteTimeout closes the connection if the other end reads too slowly.
 func (s *socket) checkWriteTimeout() {
+	if s.writeStartTime.IsZero() {
+		return
+	}
 	timeout := s.GetOptions().WriteTimeout
 	hasExpired := func() bool { return !s.writeStartTime.IsZero() && s.conn.scheduleTimeout(s.writeStartTime, timeout) }
 	// The kernel reports a socket only once a third of its buffer is free, but accepts bytes before that.
@@ -136,6 +143,7 @@ func (m meteredSocket) Read(buffer []byte) (int, error) {
 	if byteCount > 0 {
 		s.conn.readBudget -= byteCount
 		s.lastReadTime = s.conn.loop.now
+		s.readCount++
 	} else if errors.Is(err, transport.ErrWouldBlock) {
 		s.isReadable = false
 	}

@@ -33,9 +33,6 @@ const (
 // ErrStalled reports a link that was closed because its stripes made no progress.
 var ErrStalled = errors.New("the link's stripes are stalled")
 
-// errStreamStarted ends the direct reading of the base connection. The second one closes the link.
-var errStreamStarted = fmt.Errorf("%w: repeated start of the striped stream", transport.ErrInvalidFrame)
-
 // feedback is encoded in big-endian order, without padding.
 type feedback struct {
 	// SentCount is the total of sent data segments.
@@ -46,24 +43,34 @@ type feedback struct {
 	StripeTarget uint8
 }
 
-func (l *Link) handleControlFrame(frame []byte) error {
-	l.startProbing() // The other end is a Link, so it accepts control frames.
+// HandleControlFrame takes a control frame of the base connection, and may change it. An error ends the link.
+func (c *Core) HandleControlFrame(frame []byte, now time.Time) error {
+	if len(frame) == 0 {
+		return fmt.Errorf("%w: empty control frame", transport.ErrInvalidFrame)
+	}
+	c.prober.start(now) // The other end is a link, so it accepts control frames.
 	var received feedback
 	switch frameType, body := frame[0], frame[1:]; {
 	case frameType == controlProbe && len(body) == nonceBytes:
 		frame[0] = controlProbeReply
-		_ = l.base.SendControl(frame) // Probes are repeated.
+		_ = c.base.SendControl(frame) // Probes are repeated.
 	case frameType == controlProbeReply && len(body) == nonceBytes:
-		l.prober.recordReply(probeNonce(body), time.Now())
+		c.prober.recordReply(probeNonce(body), now)
+		if c.joiner.dial != nil && c.prober.isPathLong() {
+			c.startAdapting(now)
+		}
 	case frameType == controlStreamStart && len(body) == 0:
-		return errStreamStarted
+		if c.isReceivingStream {
+			return fmt.Errorf("%w: repeated start of the striped stream", transport.ErrInvalidFrame)
+		}
+		c.isReceivingStream = true
+		c.startAdapting(now) // It detects stalls, also if no stripe has joined.
 	case frameType == controlFeedback && len(body) == binary.Size(received):
 		_, _ = binary.Decode(body, binary.BigEndian, &received) // The length is checked.
-		l.receiver.setPeerSentCount(received.SentCount)
-		l.sender.addFeedback(received.ArrivedCount, received.LateCount)
-		l.peerStripeTarget.Store(int64(min(received.StripeTarget, MaxStripeCount)))
+		c.peerSentCount, c.peerStripeTarget = received.SentCount, int(min(received.StripeTarget, MaxStripeCount))
+		c.estimator.addFeedback(received.ArrivedCount, received.LateCount)
 	case frameType == controlBulkBarrier && len(body) == 8:
-		l.bulkBarrier = binary.BigEndian.Uint64(body)
+		c.nextBarrierOffset = binary.BigEndian.Uint64(body)
 	default:
 		return fmt.Errorf("%w: control frame with type=%d body_bytes=%d", transport.ErrInvalidFrame, frameType, len(body))
 	}
@@ -78,11 +85,8 @@ type linkSample struct {
 	baseWaitID                      uint64
 }
 
-func (l *Link) takeSample() linkSample {
-	return linkSample{
-		l.receiver.getCounters(), time.Now(), l.sender.sentSegmentCount.Load(), l.sender.sentDataCount.Load(),
-		l.base.GetWaitID(),
-	}
+func (c *Core) takeSample(now time.Time) linkSample {
+	return linkSample{c.reassembler.receiveCounters, now, c.sentSegmentCount, c.sentDataCount, c.base.GetWaitID()}
 }
 
 // stallTimer counts intervals instead of reading the clock, so a pause of this process is not a stall.
@@ -97,73 +101,69 @@ func (t *stallTimer) addInterval(isStalled bool) time.Duration {
 	return time.Duration(*t)
 }
 
-// runAdaptation adds stripes, sends feedback and detects stalls, until the link ends. A local link never runs it.
-func (l *Link) runAdaptation() {
-	var receiveStall, sendStall, sendPause, linkSilence stallTimer
-	previous := l.takeSample()
-	l.addStripes(minStripeCount)
-	for l.sleepFor(feedbackInterval) {
-		current := l.takeSample()
-		target := computeStripeTarget(current.sentSegmentCount-previous.sentSegmentCount, current.time.Sub(previous.time), l.GetRoundTrip())
-		activeCount := max(target, int(l.peerStripeTarget.Load()))
-		l.sender.activeStripeCount.Store(int64(activeCount))
-		l.addStripes(activeCount)
-		l.sender.startStream()
-		hasSent, hasRead := current.sentDataCount > previous.sentDataCount, current.readSequence > previous.readSequence
-		if hasSent || current.arrivedCount > previous.arrivedCount {
-			l.sendFeedback(feedback{
-				SentCount:    current.sentDataCount,
-				ArrivedCount: uint32(current.arrivedCount - previous.arrivedCount),
-				LateCount:    uint32(current.lateCount - previous.lateCount),
-				StripeTarget: uint8(target),
-			})
-		}
-		if receiveStall.addInterval(!hasRead && l.receiver.isNextSegmentMissing()) >= missingSegmentTimeout {
-			l.closeWithError(fmt.Errorf("%w: sequence=%d is missing for %s", ErrStalled, current.readSequence, missingSegmentTimeout))
-		}
-		if sendStall.addInterval(!hasSent && l.sender.getQueuedBytes() > 0) >= l.options.WriteTimeout {
-			l.closeWithError(fmt.Errorf("%w: none has accepted a segment for %s", ErrStalled, l.options.WriteTimeout))
-		}
-		isBaseSilent := l.options.IdleTimeout > 0 && current.baseWaitID != 0 && current.baseWaitID == previous.baseWaitID
-		if sendPause.addInterval(isBaseSilent && !hasSent) >= l.options.IdleTimeout/baseTimeoutFactor && isBaseSilent {
-			_ = l.Send(transport.Encoded(nil)) // A full queue needs no keepalive.
-		}
-		isSilent := isBaseSilent && current.arrivedCount == previous.arrivedCount
-		if linkSilence.addInterval(isSilent) >= l.options.IdleTimeout && isSilent {
-			l.closeWithError(fmt.Errorf("no byte has arrived for %s: %w", l.options.IdleTimeout, os.ErrDeadlineExceeded))
-		}
-		previous = current
+// adaptation is the state of the periodic work of a link with stripes.
+type adaptation struct {
+	// previous has the zero time until the work starts, which it never does on a local link.
+	previous                                        linkSample
+	receiveStall, sendStall, sendPause, linkSilence stallTimer
+	// peerStripeTarget is the stripe count that the other end needs for its sending rate.
+	peerStripeTarget int
+}
+
+// getAdaptationTime returns when adaptLink is due, or the zero time.
+func (a *adaptation) getAdaptationTime() time.Time {
+	if a.previous.time.IsZero() {
+		return time.Time{}
+	}
+	return a.previous.time.Add(feedbackInterval)
+}
+
+// startAdapting may be repeated.
+func (c *Core) startAdapting(now time.Time) {
+	if c.previous.time.IsZero() {
+		c.previous = c.takeSample(now)
+		c.joiner.startDials(minStripeCount)
 	}
 }
 
-func (l *Link) sendFeedback(sent feedback) {
-	frame, _ := binary.Append([]byte{controlFeedback}, binary.BigEndian, sent) // The type has a fixed size.
-	_ = l.base.SendControl(frame)                                              // Feedback is repeated.
+// adaptLink adds stripes and sends feedback, once per feedbackInterval. It returns the result of detectStall.
+func (c *Core) adaptLink(now time.Time) error {
+	previous, current := c.previous, c.takeSample(now)
+	c.previous = current
+	segmentCount := current.sentSegmentCount - previous.sentSegmentCount
+	target := computeStripeTarget(segmentCount, now.Sub(previous.time), c.GetRoundTrip())
+	c.activeStripeCount = max(target, c.peerStripeTarget)
+	c.joiner.startDials(min(c.activeStripeCount, len(c.stripes)+maxJoiningCount))
+	c.startStream()
+	if current.sentDataCount > previous.sentDataCount || current.arrivedCount > previous.arrivedCount {
+		frame, _ := binary.Append([]byte{controlFeedback}, binary.BigEndian, feedback{ // The type has a fixed size.
+			SentCount:    current.sentDataCount,
+			ArrivedCount: uint32(current.arrivedCount - previous.arrivedCount),
+			LateCount:    uint32(current.lateCount - previous.lateCount),
+			StripeTarget: uint8(target),
+		})
+		_ = c.base.SendControl(frame) // Feedback is repeated.
+	}
+	return c.detectStall(previous, current)
 }
 
-// addStripes starts the dials that target needs, if this end is the dialer. A later call repeats a failed one.
-func (l *Link) addStripes(target int) {
-	limit := int64(min(target, len(l.sender.getStripes())+maxJoiningCount))
-	for l.dial != nil && l.reservedStripeCount.Load() < limit {
-		l.reservedStripeCount.Add(1)
-		go func() {
-			conn, err := l.dialStripe()
-			if err != nil {
-				l.sleepFor(redialDelay)
-				l.reservedStripeCount.Add(-1)
-				return
-			}
-			l.serveStripe(conn)
-		}()
+// detectStall returns an error if the link must end. It queues a keepalive while the base connection is silent.
+func (c *Core) detectStall(previous, current linkSample) error {
+	hasSent, hasRead := current.sentDataCount > previous.sentDataCount, current.readSequence > previous.readSequence
+	if c.receiveStall.addInterval(!hasRead && c.isNextSegmentMissing()) >= missingSegmentTimeout {
+		return fmt.Errorf("%w: sequence=%d is missing for %s", ErrStalled, current.readSequence, missingSegmentTimeout)
 	}
-}
-
-// sleepFor returns false if the link has ended.
-func (l *Link) sleepFor(duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-l.ctx.Done():
-		return false
+	if c.sendStall.addInterval(!hasSent && c.GetQueuedBytes() > 0) >= c.options.WriteTimeout {
+		return fmt.Errorf("%w: none has accepted a segment for %s", ErrStalled, c.options.WriteTimeout)
 	}
+	idleTimeout := c.options.IdleTimeout
+	isBaseSilent := idleTimeout > 0 && current.baseWaitID != 0 && current.baseWaitID == previous.baseWaitID
+	if c.sendPause.addInterval(isBaseSilent && !hasSent) >= idleTimeout/baseTimeoutFactor && isBaseSilent && c.isStriped {
+		_ = c.Queue(transport.Encoded(nil)) // A full queue needs no keepalive.
+	}
+	isSilent := isBaseSilent && current.arrivedCount == previous.arrivedCount
+	if c.linkSilence.addInterval(isSilent) >= idleTimeout && isSilent {
+		return fmt.Errorf("no byte has arrived for %s: %w", idleTimeout, os.ErrDeadlineExceeded)
+	}
+	return nil
 }

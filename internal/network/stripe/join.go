@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -59,26 +60,37 @@ func (s joinSecret) buildReply(conn *transport.Conn) []byte {
 	return s.computeMAC('A', conn.GetExporterValue())
 }
 
-// UpgradeDialed returns the link of a connection that this end has dialed and authenticated. The link takes over conn
-// and its options. It calls dial for each stripe.
-func UpgradeDialed(conn *transport.Conn, dial DialFunc) *Link {
-	link := newLink(conn, dial)
-	link.startProbing()
-	return link
+// Joiner admits or dials the stripes of one link, on goroutines that end with each join. It is safe for concurrent use.
+type Joiner struct {
+	secret joinSecret
+	dial   DialFunc // Nil at the accepting end.
+	// ctx ends with the link.
+	ctx context.Context
+	// addStripe takes over a connection that has joined.
+	addStripe func(conn *transport.Conn)
+	// reservedStripeCount includes the stripes that are joining.
+	reservedStripeCount atomic.Int64
+}
+
+// NewJoiner returns the joiner of the link whose base connection is base, and which ends with ctx. dial is nil at the
+// accepting end. addStripe takes over each connection that has joined, also after the link's end. It may block.
+func NewJoiner(
+	ctx context.Context, base *transport.Conn, dial DialFunc, addStripe func(conn *transport.Conn),
+) (*Joiner, error) {
+	secret, err := base.ExportSecret(joinSecretLabel)
+	return &Joiner{secret: secret, dial: dial, ctx: ctx, addStripe: addStripe}, err
 }
 
 // Registry holds the open links of one listener. The zero value is ready, and safe for concurrent use.
 type Registry struct {
-	links sync.Map // From linkID to *Link.
+	links sync.Map // From linkID to *Joiner.
 }
 
-// UpgradeAccepted returns the link of a connection whose dialer has authenticated. The link takes over conn and its options.
-func (r *Registry) UpgradeAccepted(conn *transport.Conn) *Link {
-	link := newLink(conn, nil)
-	id := link.secret.computeLinkID()
-	r.links.Store(id, link)
-	context.AfterFunc(link.ctx, func() { r.links.Delete(id) })
-	return link
+// Register lets stripes join the link of joiner until that ends.
+func (r *Registry) Register(joiner *Joiner) {
+	id := joiner.secret.computeLinkID()
+	r.links.Store(id, joiner)
+	context.AfterFunc(joiner.ctx, func() { r.links.Delete(id) })
 }
 
 // IsJoinRequest reports whether the first frame of an accepted connection is for ServeStripe.
@@ -86,79 +98,90 @@ func IsJoinRequest(firstFrame []byte) bool {
 	return len(firstFrame) == joinRequestBytes && bytes.HasPrefix(firstFrame, []byte(joinPrefix))
 }
 
-// ServeStripe adds conn to the link that firstFrame names, calls onJoined, and returns nil when that link has ended.
-// Otherwise it returns ErrJoinRefused. It closes conn in both cases.
+// ServeStripe is JoinStripe that returns nil only when the link has ended.
 func (r *Registry) ServeStripe(conn *transport.Conn, firstFrame []byte, onJoined func()) error {
-	defer conn.Close()
-	if !IsJoinRequest(firstFrame) {
-		return fmt.Errorf("%w: the first frame is not a join request", ErrJoinRefused)
+	linkContext, err := r.JoinStripe(conn, firstFrame, onJoined)
+	if err == nil {
+		<-linkContext.Done()
 	}
-	entry, isOpen := r.links.Load(linkID(firstFrame[len(joinPrefix):]))
-	if !isOpen {
-		return ErrUnknownLink
-	}
-	link := entry.(*Link)
-	if !hmac.Equal(firstFrame, link.secret.buildRequest(conn)) {
-		return fmt.Errorf("%w: the proof is invalid for this connection", ErrJoinRefused)
-	}
-	if link.reservedStripeCount.Add(1) > MaxStripeCount {
-		return fmt.Errorf("%w: the link has %d stripes", ErrJoinRefused, MaxStripeCount)
+	return err
+}
+
+// JoinStripe calls onJoined and passes conn to the link that firstFrame names. The returned context ends with that
+// link. For a Link, it returns only then. Otherwise it closes conn, and returns ErrJoinRefused.
+func (r *Registry) JoinStripe(conn *transport.Conn, firstFrame []byte, onJoined func()) (context.Context, error) {
+	joiner, err := r.reserveStripe(conn, firstFrame)
+	if err != nil {
+		conn.Close()
+		return nil, err
 	}
 	onJoined()
 	conn.SetOptions(stripeOptions)
-	_ = conn.Send(transport.Encoded(link.secret.buildReply(conn))) // The next read detects a failure.
-	link.startAdapting()
-	link.serveStripe(conn)
-	return nil
+	_ = conn.Send(transport.Encoded(joiner.secret.buildReply(conn))) // The next read detects a failure.
+	joiner.addStripe(conn)
+	return joiner.ctx, nil
+}
+
+// reserveStripe verifies a join request, and counts conn toward its link's MaxStripeCount.
+func (r *Registry) reserveStripe(conn *transport.Conn, firstFrame []byte) (*Joiner, error) {
+	if !IsJoinRequest(firstFrame) {
+		return nil, fmt.Errorf("%w: the first frame is not a join request", ErrJoinRefused)
+	}
+	entry, isOpen := r.links.Load(linkID(firstFrame[len(joinPrefix):]))
+	if !isOpen {
+		return nil, ErrUnknownLink
+	}
+	joiner := entry.(*Joiner)
+	if !hmac.Equal(firstFrame, joiner.secret.buildRequest(conn)) {
+		return nil, fmt.Errorf("%w: the proof is invalid for this connection", ErrJoinRefused)
+	}
+	if joiner.reservedStripeCount.Add(1) > MaxStripeCount {
+		return nil, fmt.Errorf("%w: the link has %d stripes", ErrJoinRefused, MaxStripeCount)
+	}
+	return joiner, nil
 }
 
 // stripeOptions has no keepalive, so an idle stripe costs nothing.
 var stripeOptions = transport.Options{MaxFrameBytes: maxSegmentBytes}
 
+// startDials dials until targetCount stripes have joined or are joining, if this end is the dialer. It never blocks.
+// A later call repeats a failed dial.
+func (j *Joiner) startDials(targetCount int) {
+	for j.dial != nil && j.reservedStripeCount.Load() < int64(targetCount) {
+		j.reservedStripeCount.Add(1)
+		go func() {
+			conn, err := j.dialStripe()
+			if err == nil {
+				j.addStripe(conn)
+				return
+			}
+			select {
+			case <-time.After(redialDelay):
+				j.reservedStripeCount.Add(-1)
+			case <-j.ctx.Done():
+			}
+		}()
+	}
+}
+
 // dialStripe returns a connection that the other end has added to the link.
-func (l *Link) dialStripe() (*transport.Conn, error) {
-	ctx, cancel := context.WithTimeout(l.ctx, dialTimeout)
+func (j *Joiner) dialStripe() (*transport.Conn, error) {
+	ctx, cancel := context.WithTimeout(j.ctx, dialTimeout)
 	defer cancel()
-	conn, err := l.dial(ctx, transport.Options{MaxFrameBytes: sha256.Size, IdleTimeout: joinReplyTimeout})
+	conn, err := j.dial(ctx, transport.Options{MaxFrameBytes: sha256.Size, IdleTimeout: joinReplyTimeout})
 	if err != nil {
 		return nil, err
 	}
-	defer context.AfterFunc(l.ctx, conn.Close)()
-	_ = conn.Send(transport.Encoded(l.secret.buildRequest(conn))) // The next read detects a failure.
+	defer context.AfterFunc(j.ctx, conn.Close)()
+	_ = conn.Send(transport.Encoded(j.secret.buildRequest(conn))) // The next read detects a failure.
 	reply, err := conn.ReadFrame()
 	if err != nil {
 		return nil, err
 	}
-	if !hmac.Equal(reply, l.secret.buildReply(conn)) {
+	if !hmac.Equal(reply, j.secret.buildReply(conn)) {
 		conn.Close()
 		return nil, fmt.Errorf("%w: the reply is invalid for this connection", ErrJoinRefused)
 	}
 	conn.SetOptions(stripeOptions)
 	return conn, nil
-}
-
-// serveStripe uses conn in both directions until the link ends.
-func (l *Link) serveStripe(conn *transport.Conn) {
-	context.AfterFunc(l.ctx, conn.Close)
-	l.sender.addStripe(conn)
-	l.closeWithError(fmt.Errorf("read a stripe: %w", l.receiveSegments(conn)))
-}
-
-func (l *Link) receiveSegments(conn *transport.Conn) error {
-	buffer := make([]byte, maxSegmentBytes)
-	for {
-		frame, err := conn.ReadFrameInto(buffer)
-		if err != nil {
-			return err
-		}
-		received, err := parseSegment(frame)
-		if err != nil {
-			return err
-		}
-		now := time.Now()
-		time.Sleep(l.segmentLimiter.ReserveN(now, 1).DelayFrom(now))
-		if err := l.receiver.addSegment(received, now, computeLateThreshold(l.GetRoundTrip())); err != nil {
-			return err
-		}
-	}
 }

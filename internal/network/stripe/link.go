@@ -7,74 +7,188 @@
 // no acknowledgments or retransmissions of its own, and closes if any of its connections fails.
 //
 // The base connection keeps the keepalives, the control frames and the bulk messages.
+//
+// A Core holds the logic of one end. A Link drives it with a goroutine per connection, and package eventloop without.
 package stripe
 
 import (
 	"context"
-	"errors"
+	"fmt"
+	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
+// maxInlineStepCount bounds the segments or groups that a caller of Flush sends itself.
+const maxInlineStepCount = 2
+
 // Link replaces a transport.Conn. One goroutine must keep calling ReadFrame, which also handles control frames.
 // Every other method is safe for concurrent use.
 type Link struct {
-	base    *transport.Conn
-	options transport.Options
-	secret  joinSecret
-	dial    DialFunc // Nil at the accepting end.
-	// ctx ends when the link closes, with the cause.
-	ctx            context.Context
+	*Joiner
+	base *transport.Conn
+	// closeWithError ends Joiner.ctx, with the cause.
 	closeWithError context.CancelCauseFunc
 
-	sender   *sender
-	receiver *receiver
-	prober   *prober
-	// segmentLimiter bounds the work of all stripes' readers together.
-	segmentLimiter *rate.Limiter
-	// reservedStripeCount includes the stripes that are joining.
-	reservedStripeCount atomic.Int64
-	// peerStripeTarget is the stripe count that the other end needs for its sending rate.
-	peerStripeTarget atomic.Int64
-	startProbing     func()
-	startAdapting    func()
-
 	// stream belongs to the caller of ReadFrame. It is nil until the other end sends over the stripes.
-	stream *transport.StreamReader
-	// bulkBarrier belongs to the base connection's reader. It is the offset of the latest controlBulkBarrier.
-	bulkBarrier uint64
+	stream     *transport.StreamReader
+	onProgress func(byteCount int) // May be nil.
+
+	mutex                    sync.Mutex
+	core                     *Core
+	closeErr                 error
+	coreTimer, transmitTimer *time.Timer
+	// isTransmitting is true while a goroutine runs transmitAndUnlock. It owns unflushed, the stripes with a segment.
+	isTransmitting bool
+	unflushed      []*transport.Conn
+	// bulkProgressBytes waits for the caller of ReadFrame to pass it to onProgress.
+	bulkProgressBytes int
+	// dequeued wakes WaitForSpace, readable the caller of ReadFrame, and writable the readers of the connections.
+	dequeued, readable, writable sync.Cond
 }
 
-func newLink(base *transport.Conn, dial DialFunc) *Link {
-	link := &Link{
-		base: base, options: base.GetOptions(), dial: dial, prober: newProber(),
-		segmentLimiter: rate.NewLimiter(maxSegmentsPerSecond, windowSegmentCount),
+// linkConn is the Conn of a Link.
+type linkConn struct {
+	*transport.Conn
+	link *Link
+}
+
+// SendSegment leaves the encryption and the system call until the link's mutex is released.
+func (c linkConn) SendSegment(segment transport.Message) {
+	if err := c.Queue(segment); err != nil {
+		c.link.closeWithError(fmt.Errorf("write a stripe: %w", err))
 	}
-	link.ctx, link.closeWithError = context.WithCancelCause(context.Background())
-	link.sender = newSender(base, link.options.MaxQueuedBytes, link.closeWithError)
-	link.receiver = newReceiver(link.options.OnProgress)
-	link.startProbing = sync.OnceFunc(func() { go link.runProbes() })
-	link.startAdapting = sync.OnceFunc(func() { go link.runAdaptation() })
-	context.AfterFunc(link.ctx, link.releaseResources)
-	var err error
-	if link.secret, err = base.ExportSecret(joinSecretLabel); err != nil {
-		link.closeWithError(err)
+	c.link.unflushed = append(c.link.unflushed, c.Conn)
+}
+
+func (c linkConn) CanSend() bool { return c.GetBufferedBytes() == 0 }
+
+// UpgradeDialed returns the link of a connection that this end has dialed and authenticated. The link takes over conn
+// and its options. It calls dial for each stripe.
+func UpgradeDialed(conn *transport.Conn, dial DialFunc) *Link {
+	options := conn.GetOptions()
+	link := &Link{base: conn, onProgress: options.OnProgress}
+	link.dequeued.L, link.readable.L, link.writable.L = &link.mutex, &link.mutex, &link.mutex
+	ctx, closeWithError := context.WithCancelCause(context.Background())
+	joiner, err := NewJoiner(ctx, conn, dial, link.serveStripe)
+	if err != nil {
+		closeWithError(err)
 	}
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	link.Joiner, link.closeWithError = joiner, closeWithError
+	link.core = NewCore(Config{Base: linkConn{conn, link}, Options: options, Joiner: joiner}, time.Now())
+	link.coreTimer, link.transmitTimer = time.AfterFunc(0, link.handleTimer), time.AfterFunc(time.Hour, link.Flush)
+	context.AfterFunc(ctx, link.releaseResources)
 	return link
+}
+
+// UpgradeAccepted returns the link of a connection whose dialer has authenticated. The link takes over conn and its
+// options.
+func (r *Registry) UpgradeAccepted(conn *transport.Conn) *Link {
+	link := UpgradeDialed(conn, nil)
+	r.Register(link.Joiner)
+	return link
+}
+
+func (l *Link) handleTimer() {
+	l.mutex.Lock()
+	if l.closeErr == nil {
+		if err := l.core.HandleTimer(time.Now()); err != nil {
+			l.closeWithError(err)
+		}
+	}
+	l.scheduleTimer()
+	l.transmitAndUnlock()
+}
+
+// scheduleTimer requires l.mutex.
+func (l *Link) scheduleTimer() {
+	if deadline := l.core.GetTimerDeadline(); !deadline.IsZero() && l.closeErr == nil {
+		l.coreTimer.Reset(time.Until(deadline))
+	}
 }
 
 // Queue encodes messages into the send queue, all or none and adjacent. They are sent by the next Flush, and arrive
 // in order. It returns transport.ErrQueueFull, or the cause of the link's end.
-func (l *Link) Queue(messages ...transport.Message) error { return l.sender.queueMessages(messages) }
+func (l *Link) Queue(messages ...transport.Message) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.closeErr != nil:
+		return l.closeErr
+	case l.core.IsSendingStream():
+		return l.core.Queue(messages...)
+	default:
+		return l.base.Queue(messages...)
+	}
+}
 
 // Flush starts sending what is queued, and never blocks.
-func (l *Link) Flush() { l.sender.flushQueue() }
+func (l *Link) Flush() {
+	l.mutex.Lock()
+	if l.core.IsSendingStream() {
+		l.transmitAndUnlock()
+		return
+	}
+	l.mutex.Unlock()
+	l.base.Flush()
+}
+
+// transmitAndUnlock starts the transmission of the stream unless that is running. It requires l.mutex.
+func (l *Link) transmitAndUnlock() {
+	defer l.mutex.Unlock()
+	if l.isTransmitting {
+		return
+	}
+	l.isTransmitting = true
+	if l.transmitSteps(maxInlineStepCount) {
+		return
+	}
+	go func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.transmitSteps(math.MaxInt)
+	}()
+}
+
+// transmitSteps sends what is due, sets the timer for the rest and clears isTransmitting. If that needs more than
+// maxStepCount steps, it returns false instead. It requires l.mutex, which it releases during writes.
+func (l *Link) transmitSteps(maxStepCount int) (isDone bool) {
+	for stepCount := 0; l.closeErr == nil; stepCount++ {
+		dueTime, hasWork := l.core.GetTransmitTime()
+		if !hasWork {
+			break
+		}
+		now := time.Now()
+		if dueTime.After(now) {
+			l.transmitTimer.Reset(dueTime.Sub(now))
+			break
+		}
+		if stepCount == maxStepCount {
+			return false
+		}
+		l.core.Transmit(now)
+		l.dequeued.Broadcast()
+		l.callUnlocked(func() {
+			for _, conn := range l.unflushed {
+				conn.Flush()
+			}
+			l.unflushed = l.unflushed[:0]
+		})
+	}
+	l.isTransmitting = false
+	return true
+}
+
+func (l *Link) callUnlocked(call func()) {
+	l.mutex.Unlock()
+	defer l.mutex.Lock()
+	call()
+}
 
 // Send is Queue and Flush.
 func (l *Link) Send(messages ...transport.Message) error {
@@ -87,7 +201,10 @@ func (l *Link) Send(messages ...transport.Message) error {
 // It retains encoded and never blocks.
 func (l *Link) SendBulk(encoded []byte) error {
 	defer l.Flush()
-	if err := l.sender.sendBulkBarrier(); err != nil {
+	l.mutex.Lock()
+	err := l.core.SendBulkBarrier()
+	l.mutex.Unlock()
+	if err != nil {
 		return err
 	}
 	return l.base.SendBulk(encoded)
@@ -97,74 +214,22 @@ func (l *Link) SendBulk(encoded []byte) error {
 func (l *Link) WaitForBulkSpace(maxBytes int) { l.base.WaitForBulkSpace(maxBytes) }
 
 // GetQueuedBytes returns the size of the messages of Queue that wait to be sent.
-func (l *Link) GetQueuedBytes() int { return l.base.GetQueuedBytes() + l.sender.getQueuedBytes() }
+func (l *Link) GetQueuedBytes() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.base.GetQueuedBytes() + l.core.GetQueuedBytes()
+}
 
 // WaitForSpace blocks while more than maxBytes are queued.
 func (l *Link) WaitForSpace(maxBytes int) {
 	l.base.WaitForSpace(maxBytes)
-	l.sender.waitForSpace(maxBytes)
-}
-
-// ReadFrame returns the next message, which the caller owns. It calls Flush before it waits. An error closes the link.
-func (l *Link) ReadFrame() ([]byte, error) { return l.ReadFrameInto(nil) }
-
-// ReadFrameInto is ReadFrame that may use buffer for a message that fits its capacity.
-func (l *Link) ReadFrameInto(buffer []byte) ([]byte, error) {
-	frame, err := l.readMessage(buffer)
-	if err != nil {
-		l.closeWithError(err)
-		l.releaseResources()
-		return nil, context.Cause(l.ctx)
-	}
-	return frame, nil
-}
-
-func (l *Link) readMessage(buffer []byte) ([]byte, error) {
-	if l.stream == nil {
-		frame, err := l.readBaseMessage(buffer)
-		if !errors.Is(err, errStreamStarted) {
-			return frame, err
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.core.GetQueuedBytes() > maxBytes {
+		if !l.isTransmitting {
+			l.transmitTimer.Reset(0)
 		}
-		l.receiver.beforeWait = l.Flush
-		l.stream = transport.NewStreamReader(l.receiver, l.base.GetOptions())
-		l.startAdapting() // It detects stalls, also if no stripe has joined.
-		go l.receiveBulkMessages()
-	}
-	frame, err := l.stream.ReadFrameInto(buffer)
-	if errors.Is(err, errBulkMessageReady) {
-		return l.receiver.takeBulkMessage(), nil
-	}
-	return frame, err
-}
-
-// readBaseMessage handles control frames until the base connection delivers a message.
-func (l *Link) readBaseMessage(buffer []byte) ([]byte, error) {
-	for {
-		frame, isControl, err := l.base.ReadFrameOrControl(buffer)
-		if !isControl {
-			return frame, err
-		}
-		if err := l.handleControlFrame(frame); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// receiveBulkMessages replaces the caller of ReadFrame as the base connection's reader.
-func (l *Link) receiveBulkMessages() {
-	options := l.base.GetOptions()
-	if options.OnProgress != nil {
-		options.OnProgress = l.receiver.addBulkProgress
-	}
-	options.IdleTimeout *= baseTimeoutFactor // runAdaptation applies the link's own.
-	l.base.SetOptions(options)
-	for {
-		frame, err := l.readBaseMessage(nil)
-		if err != nil {
-			l.closeWithError(err)
-			return
-		}
-		l.receiver.addBulkMessage(frame, l.bulkBarrier)
+		l.dequeued.Wait()
 	}
 }
 
@@ -177,28 +242,18 @@ func (l *Link) GetExporterValue() []byte { return l.base.GetExporterValue() }
 // GetRemoteAddress returns the address of the base connection's other end.
 func (l *Link) GetRemoteAddress() net.Addr { return l.base.GetRemoteAddress() }
 
-// GetRoundTrip returns the minimum measured round trip to the other end's reader, or zero before the first
-// measurement. The other end can increase it, but not decrease it.
-func (l *Link) GetRoundTrip() time.Duration { return l.prober.getRoundTrip() }
-
-// Statistics holds the totals of one end of a link. All are zero for a link without stripes.
-type Statistics struct {
-	StripeCount int
-	// SentSegmentCount counts data and parity segments. The byte counts omit TLS and TCP headers.
-	SentSegmentCount, SentDataBytes, SentParityBytes uint64
-	// RecoveredSegmentCount counts the received segments that were computed from parity.
-	RecoveredSegmentCount uint64
+// GetRoundTrip returns the result of Core.GetRoundTrip.
+func (l *Link) GetRoundTrip() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.core.GetRoundTrip()
 }
 
 // GetStatistics returns the totals since the upgrade.
 func (l *Link) GetStatistics() Statistics {
-	return Statistics{
-		StripeCount:           len(l.sender.getStripes()),
-		SentSegmentCount:      l.sender.sentSegmentCount.Load(),
-		SentDataBytes:         l.sender.sentDataBytes.Load(),
-		SentParityBytes:       l.sender.sentParityBytes.Load(),
-		RecoveredSegmentCount: l.receiver.getCounters().recoveredCount,
-	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.core.GetStatistics()
 }
 
 // Close discards what is queued and closes every connection. It never blocks, and may be repeated.
@@ -209,8 +264,14 @@ func (l *Link) Close() {
 
 // releaseResources requires that l.ctx has ended, and may be repeated.
 func (l *Link) releaseResources() {
-	cause := context.Cause(l.ctx)
-	l.sender.closeWithError(cause)
-	l.receiver.closeWithError(cause)
-	l.base.Close()
+	defer l.base.Close()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.closeErr = context.Cause(l.ctx)
+	l.core.DiscardBuffers()
+	l.coreTimer.Stop()
+	l.transmitTimer.Stop()
+	l.dequeued.Broadcast()
+	l.readable.Broadcast()
+	l.writable.Broadcast()
 }

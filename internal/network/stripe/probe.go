@@ -2,8 +2,6 @@ package stripe
 
 import (
 	"crypto/rand"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -21,62 +19,54 @@ type probeNonce [nonceBytes]byte
 
 // prober measures the minimum round trip, with one outstanding probe.
 type prober struct {
-	roundTrip atomic.Int64
-	replied   chan struct{}
+	// maxLocalProbeTime is maxLocalRoundTrip plus the time for which the drivers may delay a probe and its reply.
+	maxLocalProbeTime     time.Duration
+	isKernelRoundTripLong bool
 
-	mutex    sync.Mutex
-	nonce    probeNonce
-	sendTime time.Time // Zero if no probe is outstanding.
+	roundTrip  time.Duration
+	replyCount int
+	nonce      probeNonce
+	sendTime   time.Time // Zero if no probe is outstanding.
+	probeTime  time.Time // When the next probe is due. Zero before start.
 }
 
-func newProber() *prober { return &prober{replied: make(chan struct{}, 1)} }
+// start may be repeated. The first wait lets the other end upgrade its connection, which until then skips probes.
+func (p *prober) start(now time.Time) {
+	if p.probeTime.IsZero() {
+		p.probeTime = now.Add(initialProbeInterval)
+	}
+}
 
-func (p *prober) getRoundTrip() time.Duration { return time.Duration(p.roundTrip.Load()) }
+func (p *prober) getInterval() time.Duration {
+	if p.replyCount < initialProbeCount {
+		return initialProbeInterval
+	}
+	return probeInterval
+}
 
 // buildProbe returns a control frame, which replaces the outstanding probe.
 func (p *prober) buildProbe(now time.Time) []byte {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	_, _ = rand.Read(p.nonce[:]) // It never fails.
-	p.sendTime = now
+	p.sendTime, p.probeTime = now, now.Add(probeTimeout+p.getInterval())
 	return append([]byte{controlProbe}, p.nonce[:]...)
 }
 
 func (p *prober) recordReply(nonce probeNonce, now time.Time) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.sendTime.IsZero() || nonce != p.nonce {
 		return
 	}
-	if sample := max(1, now.Sub(p.sendTime)); p.getRoundTrip() == 0 || sample < p.getRoundTrip() {
-		p.roundTrip.Store(int64(sample))
+	if sample := max(1, now.Sub(p.sendTime)); p.roundTrip == 0 || sample < p.roundTrip {
+		p.roundTrip = sample
 	}
-	p.sendTime = time.Time{}
-	select {
-	case p.replied <- struct{}{}:
-	default:
-	}
+	p.replyCount++
+	p.sendTime, p.probeTime = time.Time{}, now.Add(p.getInterval())
 }
 
-// runProbes measures the round trip until the link ends, and lets the dialer add stripes if it is long. A busy process
-// also delays a probe, so one reply decides only if the kernel's measurement agrees. Behind a TCP proxy it does not.
-func (l *Link) runProbes() {
-	isKernelRoundTripLong := newSocketMonitor(l.base).readMinRoundTrip() > maxLocalRoundTrip
-	// The first wait lets the other end upgrade its connection, which until then skips probes.
-	for replyCount, interval := 0, initialProbeInterval; l.sleepFor(interval); {
-		_ = l.base.SendControl(l.prober.buildProbe(time.Now())) // A failure is a timeout.
-		select {
-		case <-l.prober.replied:
-			replyCount++
-		case <-time.After(probeTimeout):
-		case <-l.ctx.Done():
-		}
-		isReliable := isKernelRoundTripLong || replyCount >= initialProbeCount
-		if l.dial != nil && isReliable && l.GetRoundTrip() > maxLocalRoundTrip {
-			l.startAdapting()
-		}
-		if replyCount >= initialProbeCount {
-			interval = probeInterval
-		}
+// isPathLong reports whether the link needs stripes. A busy process also delays a probe, so one reply decides only if
+// the kernel's measurement agrees. Behind a TCP proxy it does not.
+func (p *prober) isPathLong() bool {
+	if p.isKernelRoundTripLong {
+		return p.roundTrip > maxLocalRoundTrip
 	}
+	return p.replyCount >= initialProbeCount && p.roundTrip > p.maxLocalProbeTime
 }

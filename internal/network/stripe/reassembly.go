@@ -23,6 +23,7 @@ type slot struct {
 }
 
 type parityGroup struct {
+	firstSequence         uint64
 	dataCount, shardBytes int
 	shards                [maxParityCount]*shard
 }
@@ -86,7 +87,9 @@ func (r *reassembler) storeParity(target *slot, received segment) error {
 		return nil
 	}
 	if target.group == nil {
-		target.group = &parityGroup{dataCount: received.dataCount, shardBytes: len(received.body)}
+		target.group = &parityGroup{
+			firstSequence: received.sequence, dataCount: received.dataCount, shardBytes: len(received.body),
+		}
 	}
 	group := target.group
 	if group.dataCount != received.dataCount || group.shardBytes != len(received.body) || group.shards[received.parityIndex] != nil {
@@ -134,16 +137,23 @@ func (r *reassembler) clearSlot(target *slot) {
 	*target = slot{}
 }
 
-// recoverNextSegment decodes the group of readSequence, if enough of it has arrived.
-func (r *reassembler) recoverNextSegment() error {
+// findNextGroup returns the parity that protects readSequence, or nil.
+func (r *reassembler) findNextGroup() *parityGroup {
 	if r.storedParityCount == 0 {
 		return nil
 	}
 	for distance := range min(maxDataCount, r.readSequence+1) {
-		firstSequence := r.readSequence - distance
-		if group := r.getSlot(firstSequence).group; group != nil && distance < uint64(group.dataCount) {
-			return r.decodeGroup(firstSequence, group)
+		if group := r.getSlot(r.readSequence - distance).group; group != nil && distance < uint64(group.dataCount) {
+			return group
 		}
+	}
+	return nil
+}
+
+// recoverNextSegment decodes the group of readSequence, if enough of it has arrived.
+func (r *reassembler) recoverNextSegment() error {
+	if group := r.findNextGroup(); group != nil {
+		return r.decodeGroup(group.firstSequence, group)
 	}
 	return nil
 }

@@ -2,149 +2,90 @@ package stripe
 
 import (
 	"errors"
-	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
-// errBulkMessageReady is a temporary error of receiver.Read.
-var errBulkMessageReady = errors.New("a bulk message is ready")
+// Temporary errors of a Core.
+var (
+	// ErrBulkMessageReady tells the caller of ReadStream to call TakeBulkMessage.
+	ErrBulkMessageReady = errors.New("a bulk message is ready")
+	// ErrWindowFull tells the caller of AddSegment to repeat the call after ReadStream has made progress.
+	ErrWindowFull = errors.New("the segment is beyond the receive window")
+)
 
-// receiver passes the input of all connections of a link to the one goroutine that calls ReadFrame.
+// receiver is the part of a Core that merges the input of all connections.
 type receiver struct {
-	// onProgress, which may be nil, and beforeWait are called by Read.
-	onProgress func(byteCount int)
-	beforeWait func()
-
-	mutex       sync.Mutex
 	reassembler reassembler
+	// segmentLimiter bounds the work for all stripes together.
+	segmentLimiter    *rate.Limiter
+	isReceivingStream bool
 	// peerSentCount is the number of data segments that the other end has reported as sent.
-	peerSentCount     uint64
-	bulkMessage       []byte
-	bulkProgressBytes int
-	closeErr          error
-	// bulkMessage waits until streamOffset, the count of the bytes that Read has returned, reaches barrierOffset.
+	peerSentCount uint64
+	bulkMessage   []byte
+	// bulkMessage waits until streamOffset, the count of the bytes that ReadStream has returned, reaches barrierOffset.
 	streamOffset, barrierOffset uint64
-	// readable wakes the caller of Read, and writable the readers of the connections.
-	readable, writable sync.Cond
+	// nextBarrierOffset is that of the latest controlBulkBarrier.
+	nextBarrierOffset uint64
 }
 
-func newReceiver(onProgress func(byteCount int)) *receiver {
-	r := &receiver{onProgress: onProgress}
-	r.readable.L, r.writable.L = &r.mutex, &r.mutex
-	return r
-}
+// IsReceivingStream reports whether messages come from ReadStream. From then on, the driver passes the messages of the
+// base connection to AddBulkMessage.
+func (r *receiver) IsReceivingStream() bool { return r.isReceivingStream }
 
-// addSegment blocks until received is within the window. That cannot deadlock with a correct sender, whose sequence
-// numbers increase on each stripe: the segment that Read needs is never behind a blocked one.
-func (r *receiver) addSegment(received segment, now time.Time, lateThreshold time.Duration) error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+// AddSegment copies a frame of a stripe. The driver must not read that stripe for readDelay, and until it has repeated
+// a call that returned ErrWindowFull. That cannot deadlock with a correct sender, whose sequence numbers increase on
+// each stripe: the segment that ReadStream needs is never behind a refused one. Any other error ends the link.
+func (c *Core) AddSegment(frame []byte, now time.Time) (readDelay time.Duration, err error) {
+	received, err := parseSegment(frame)
+	if err != nil {
+		return 0, err
+	}
+	if !c.reassembler.isWithinWindow(received) {
+		return 0, ErrWindowFull
+	}
 	if !received.isParity() {
-		r.reassembler.countArrival(received.sequence, now, lateThreshold)
+		c.reassembler.countArrival(received.sequence, now, computeLateThreshold(c.GetRoundTrip()))
 	}
-	for r.closeErr == nil && !r.reassembler.isWithinWindow(received) {
-		r.writable.Wait()
-	}
-	if r.closeErr != nil {
-		return r.closeErr
-	}
-	if received.getEndSequence() > r.reassembler.readSequence {
-		r.readable.Signal()
-	}
-	return r.reassembler.storeSegment(received)
+	return c.segmentLimiter.ReserveN(now, 1).DelayFrom(now), c.reassembler.storeSegment(received)
 }
 
-// addBulkMessage blocks until the previous bulk message is taken. Read returns the stream up to barrierOffset first.
-func (r *receiver) addBulkMessage(message []byte, barrierOffset uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for r.closeErr == nil && r.bulkMessage != nil {
-		r.writable.Wait()
-	}
-	r.bulkMessage, r.barrierOffset = message, barrierOffset
-	r.readable.Signal()
+// HasBulkMessage reports whether the message of AddBulkMessage has not been taken yet.
+func (r *receiver) HasBulkMessage() bool { return r.bulkMessage != nil }
+
+// AddBulkMessage retains message until the stream has been read up to its barrier. It requires !HasBulkMessage.
+func (r *receiver) AddBulkMessage(message []byte) {
+	r.bulkMessage, r.barrierOffset = message, r.nextBarrierOffset
 }
 
-func (r *receiver) addBulkProgress(byteCount int) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.bulkProgressBytes += byteCount
-	r.readable.Signal()
-}
-
-// takeBulkMessage follows errBulkMessageReady.
-func (r *receiver) takeBulkMessage() []byte {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+// TakeBulkMessage follows ErrBulkMessageReady.
+func (r *receiver) TakeBulkMessage() []byte {
 	message := r.bulkMessage
 	r.bulkMessage = nil
-	r.writable.Broadcast()
 	return message
 }
 
-// Read blocks until it can return bytes of the stream, errBulkMessageReady or the cause of the link's end.
-func (r *receiver) Read(buffer []byte) (int, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for hasFlushed := false; r.closeErr == nil; {
-		if byteCount := r.bulkProgressBytes; byteCount > 0 {
-			r.bulkProgressBytes = 0
-			r.callUnlocked(func() { r.onProgress(byteCount) })
-		}
-		if r.bulkMessage != nil && r.streamOffset >= r.barrierOffset {
-			return 0, errBulkMessageReady
-		}
-		byteCount, err := r.reassembler.readBytes(buffer)
-		switch {
-		case byteCount > 0 || err != nil:
-			r.streamOffset += uint64(byteCount)
-			// Blocked readers are a whole window ahead, so they need not wake for every segment.
-			if r.reassembler.readOffset == 0 && r.reassembler.readSequence%MaxStripeCount == 0 {
-				r.writable.Broadcast()
-			}
-			return byteCount, err
-		case !hasFlushed:
-			hasFlushed = true
-			r.callUnlocked(r.beforeWait)
-		case r.closeErr == nil && r.bulkProgressBytes == 0:
-			r.readable.Wait()
-		}
+// ReadStream is the input of a transport.StreamReader. Its temporary errors are ErrBulkMessageReady and
+// transport.ErrWouldBlock. Any other ends the link.
+func (r *receiver) ReadStream(buffer []byte) (int, error) {
+	if r.bulkMessage != nil && r.streamOffset >= r.barrierOffset {
+		return 0, ErrBulkMessageReady
 	}
-	return 0, r.closeErr
-}
-
-func (r *receiver) callUnlocked(call func()) {
-	r.mutex.Unlock()
-	defer r.mutex.Lock()
-	call()
-}
-
-func (r *receiver) setPeerSentCount(segmentCount uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.peerSentCount = segmentCount
-}
-
-func (r *receiver) getCounters() receiveCounters {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.reassembler.receiveCounters
+	byteCount, err := r.reassembler.readBytes(buffer)
+	if byteCount == 0 && err == nil {
+		return 0, transport.ErrWouldBlock
+	}
+	r.streamOffset += uint64(byteCount)
+	return byteCount, err
 }
 
 // isNextSegmentMissing reports whether the next segment to read has been sent and has not arrived. Feedback alone
 // cannot tell, because the base connection is not read while bulk messages wait at their barrier.
 func (r *receiver) isNextSegmentMissing() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
 	isSent := r.reassembler.readSequence < max(r.peerSentCount, r.reassembler.endSequence)
 	isBeforeBarrier := r.bulkMessage != nil && r.streamOffset < r.barrierOffset
 	return (isSent || isBeforeBarrier) && !r.reassembler.hasNextSegment()
-}
-
-func (r *receiver) closeWithError(cause error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.closeErr = cause
-	r.readable.Broadcast()
-	r.writable.Broadcast()
 }

@@ -6,12 +6,10 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
 // setCongestionControl selects the first of algorithms that the kernel permits. A failure affects only performance.
-func setCongestionControl(conn *transport.Conn, algorithms []string) {
+func setCongestionControl(conn optionSocket, algorithms []string) {
 	if raw := conn.GetRawConn(); raw != nil {
 		_ = raw.Control(func(fd uintptr) {
 			for _, algorithm := range algorithms {
@@ -31,7 +29,7 @@ type socketMonitor struct {
 	errno    syscall.Errno
 }
 
-func newSocketMonitor(conn *transport.Conn) *socketMonitor {
+func newSocketMonitor(conn optionSocket) *socketMonitor {
 	monitor := &socketMonitor{raw: conn.GetRawConn()}
 	monitor.readOnce = func(fd uintptr) {
 		length := uint32(unix.SizeofTCPInfo)

@@ -4,16 +4,14 @@ package stripe
 
 import (
 	"time"
-
-	"github.com/rivenmoor/heptad/internal/network/transport"
 )
 
-func setCongestionControl(*transport.Conn, []string) {}
+func setCongestionControl(optionSocket, []string) {}
 
 // socketMonitor has no data on this system, so a sender skips only the stripes whose socket buffer is full.
 type socketMonitor struct{}
 
-func newSocketMonitor(*transport.Conn) *socketMonitor { return &socketMonitor{} }
+func newSocketMonitor(optionSocket) *socketMonitor { return &socketMonitor{} }
 
 func (*socketMonitor) hasSendWindow() bool { return true }
 
