@@ -30,24 +30,26 @@ func (r *request) alignMembers(counted quorum.MemberSet) {
 			r.addDifferences(targets, index)
 		}
 	}
-	askable := r.getAskable()
 	for position, target := range targets {
+		if target.differing == 0 {
+			continue
+		}
 		// A lower floor with the same statements is tried first, because a member reaches it sooner.
 		isRepetition := slices.ContainsFunc(targets[:position], func(lower alignmentTarget) bool {
 			return lower.differing != 0 && lower.summary == target.summary
 		})
-		for member := range (target.differing & askable).All() {
+		for member := range (target.differing & r.getAskable()).All() {
 			state := &r.members[member]
 			awaitsUpdate := r.updating.Has(member) && target.floor <= state.updateSequence
-			if state.alignedTo.Has(target.member) || awaitsUpdate || (isRepetition && r.pending.Has(member)) {
+			// A member that is held for a higher floor may never answer, because that floor may be false.
+			awaitsLowerFloor := isRepetition && r.pending.Has(member) && state.highestAskedSequence <= target.floor
+			if state.alignedTo.Has(target.member) || awaitsUpdate || awaitsLowerFloor {
 				continue
 			}
-			if state.rowCount < exchange.MaxRoundCount {
-				state.alignedTo.Add(target.member)
-				r.askAgain(member, target.floor, r.sources.Has(member), func(index int) bool {
-					return r.tally.reads[index].stating.Has(member)
-				})
-			}
+			state.alignedTo.Add(target.member)
+			r.askAgain(member, target.floor, r.sources.Has(member), func(index int) bool {
+				return r.tally.reads[index].stating.Has(member)
+			})
 		}
 	}
 }

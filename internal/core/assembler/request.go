@@ -80,7 +80,7 @@ type request struct {
 // askedMember is one member's part in a request.
 type askedMember struct {
 	// floor is the block as of which its first answer was evaluated, and updateSequence the last that its updates cover.
-	floor, updateSequence uint64
+	floor, updateSequence, highestAskedSequence uint64
 	// askTime is when it was first asked, and resultDeadline when the results that it owes are overdue.
 	askTime, resultDeadline instant
 	account                 exchange.Account

@@ -107,6 +107,7 @@ func (r *request) askAgain(member int, sequence uint64, includesResults bool, is
 		}
 		g.scratch.row.Content, g.scratch.row.MinSequence, g.scratch.row.Selection = r.content, sequence, g.scratch.selection
 	}
+	r.members[member].highestAskedSequence = max(r.members[member].highestAskedSequence, sequence)
 	g.statistics.LaterRoundCount++
 	r.sendRow(member)
 }

@@ -148,6 +148,27 @@ func TestFutureFloorsDelayNoRead(t *testing.T) {
 	sent.checkResult(t, "value 11", 78*ms+2*31*ms+lateMargin+5*ms)
 }
 
+// Two members state the latest value, one as of a past floor and one as of a future one, and then fall silent.
+func TestMemberThatIsHeldForAFalseFloorIsAlsoAskedForATrueOne(t *testing.T) {
+	n := newWarmNetwork(t)
+	falseFloors := map[int]uint64{3: 10, 5: 30}
+	for index, member := range n.members {
+		member.writeSequences = []uint64{16}
+		n.schedule(25*ms, func() { member.execute(16) })
+		if floor, isFaulty := falseFloors[index]; isFaulty {
+			member.executed = 16
+			member.changeAnswer = func(row *wire.RequestRow, answer *wire.AnswerRow) bool {
+				answer.Sequence = floor
+				return !row.IsLaterRound
+			}
+		}
+	}
+	n.members[4].roundTrip = 38 * ms
+	sent := n.addHost().sendRead(1)
+	n.runFor(time.Second)
+	sent.checkResult(t, "value 16", 250*ms)
+}
+
 func TestMembersThatUsuallyLieCauseNoSecondRound(t *testing.T) {
 	n := newWarmNetwork(t)
 	for _, index := range []int{2, 3} {
