@@ -26,3 +26,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [1232-large-values-through-a-gateway](1232-large-values-through-a-gateway.md) | Why a put of 1 MiB and the CLI became slower |
 | [2002-where-the-time-goes](2002-where-the-time-goes.md) | Where the time goes at full size |
 | [2160-cost-of-the-fixes](2160-cost-of-the-fixes.md) | What the fixes since v0.4.0 cost |
+| [2400-baseline-at-full-size](2400-baseline-at-full-size.md) | Baseline: where the time goes at v0.5.0, at full size |

@@ -56,3 +56,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [1724-renewed-floors](1724-renewed-floors.md) | A changing key was unreadable beside slow replies |
 | [1725-upload-to-few-members-first](1725-upload-to-few-members-first.md) | A put of 1 MiB needed 135 KiB/s |
 | [1742-measuring-the-lead-of-a-host-clock](1742-measuring-the-lead-of-a-host-clock.md) | Open: two attempts to correct the deadline of a fast clock |
+| [2401-independent-requests](2401-independent-requests.md) | Independent requests instead of seven streams |
+| [2402-the-assembling-gateway](2402-the-assembling-gateway.md) | Rounds and admission at the gateway |
