@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -85,8 +85,8 @@ func (s *Session) ListAuditReads(ctx context.Context, options AuditReadOptions, 
 func (s *Session) fetchAuditPage(ctx context.Context, member int, request *wire.AuditFetch) (page *wire.AuditPage, err error) {
 	admissionErr := s.renewer.runAdmitted(ctx, func() error {
 		page, err = s.replicas.FetchAudit(ctx, member, request)
-		if clientcore.GetRefusalReason(err) == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
-			return clientcore.ErrNotAdmitted
+		if hostapi.GetRefusalReason(err) == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
+			return hostapi.ErrNotAdmitted
 		}
 		return err
 	})

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -54,7 +54,7 @@ func (s *Session) RequestCheckpoint(ctx context.Context) (*Checkpoint, error) {
 // concurrent use, with up to 8 MiB outstanding. It asks again after a lost connection, until ctx ends.
 func (c *Checkpoint) ReadPart(ctx context.Context, part uint32) ([]byte, error) {
 	reply, err := c.session.replicas.FetchBackupPart(ctx, c.member, c.Sequence, &part)
-	for err != nil && clientcore.GetRefusalReason(err) == 0 && ctx.Err() == nil && c.session.replicas.CheckOpen() == nil {
+	for err != nil && hostapi.GetRefusalReason(err) == 0 && ctx.Err() == nil && c.session.replicas.CheckOpen() == nil {
 		select {
 		case <-time.After(checkpointRetryInterval):
 			reply, err = c.session.replicas.FetchBackupPart(ctx, c.member, c.Sequence, &part)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -38,7 +38,7 @@ var (
 	ErrTooMuchWork = fmt.Errorf("%w: the transaction exceeds the limit of execution work; split it into smaller ones", ErrInvalid)
 	// ErrOverloaded reports a request that had no effect, because the Client has for some time started
 	// reads or writes faster than they complete.
-	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, clientcore.ErrOverloaded)
+	ErrOverloaded = fmt.Errorf("%w: %w", ErrRateLimited, hostapi.ErrOverloaded)
 	// ErrCursorTooOld reports that the change log no longer reaches back to a watch's cursor.
 	ErrCursorTooOld = fmt.Errorf("%w: the cursor is older than the change log; start a new watch and read the keys again", ErrRejected)
 )
@@ -54,14 +54,14 @@ var (
 	ErrNoQuorum = connpool.ErrNoQuorum
 	// ErrHistoryChanged accompanies ErrNoQuorum when a quorum states that the cluster was restored.
 	// The client needs the new trust file, and must discard what it has read.
-	ErrHistoryChanged = clientcore.ErrHistoryChanged
+	ErrHistoryChanged = hostapi.ErrHistoryChanged
 	// ErrDeferred reports that a release up to v0.3.0 recorded the revocation of a member's last key. It takes effect
 	// when that member installs new keys, or at once if the key is revoked again.
 	ErrDeferred = errors.New("revocation deferred: it is the member's last key")
 	// ErrDataKey reports that the issuer gave no usable data key, or that a value does not decrypt.
 	ErrDataKey = errors.New("data key unavailable")
 	// ErrClosed reports a closed Client or Session.
-	ErrClosed = clientcore.ErrClosed
+	ErrClosed = hostapi.ErrClosed
 	// ErrInvalidReceipt reports a receipt that does not prove its result.
 	ErrInvalidReceipt = operation.ErrInvalidReceipt
 )
@@ -73,7 +73,7 @@ var errRevoked = fmt.Errorf("%w: the certificate is revoked", ErrDenied)
 
 // isNotAdmitted reports that the cluster refuses the session's certificate, and not merely the request.
 func isNotAdmitted(err error) bool {
-	return errors.Is(err, errRevoked) || errors.Is(err, clientcore.ErrNotAdmitted)
+	return errors.Is(err, errRevoked) || errors.Is(err, hostapi.ErrNotAdmitted)
 }
 
 type rejectionError string
@@ -124,11 +124,11 @@ func convertCode(code wire.Code, subject string) error {
 // convertReadError returns the error for a read that got no verified answer.
 func convertReadError(err error, subject string) error {
 	switch {
-	case errors.Is(err, clientcore.ErrOverloaded):
+	case errors.Is(err, hostapi.ErrOverloaded):
 		return ErrOverloaded // Unwrapped, because a refusal must be cheap.
-	case errors.Is(err, clientcore.ErrRateLimited):
+	case errors.Is(err, hostapi.ErrRateLimited):
 		err = fmt.Errorf("%w: %w", ErrRateLimited, err)
-	case errors.Is(err, clientcore.ErrNotAdmitted):
+	case errors.Is(err, hostapi.ErrNotAdmitted):
 		err = fmt.Errorf("%w: %w", ErrDenied, err)
 	}
 	return fmt.Errorf("%s: %w", subject, err)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -103,7 +103,7 @@ func retryLaterPage[P any](ctx context.Context, after string, timeout time.Durat
 	if after == "" {
 		return readPage()
 	}
-	err = connpool.NewRetryGate().RunRequest(ctx, timeout, clientcore.ErrRateLimited, func() (err error) {
+	err = connpool.NewRetryGate().RunRequest(ctx, timeout, hostapi.ErrRateLimited, func() (err error) {
 		page, err = readPage()
 		return err
 	})

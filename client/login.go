@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -156,11 +156,11 @@ func (c *Client) getIssuerCaller(company, address string) (*issuerapi.Caller, er
 func (c *Client) checkIssuerAdmission(ctx context.Context, company string, chain *wire.CertificateChain) error {
 	err := c.pool.CheckIssuer(ctx, chain)
 	switch members := c.pool.GetMembers(); {
-	case errors.Is(err, clientcore.ErrHistoryChanged):
+	case errors.Is(err, hostapi.ErrHistoryChanged):
 		return fmt.Errorf("%w: %w; obtain the new trust file", ErrNoQuorum, err)
-	case errors.Is(err, clientcore.ErrNotAdmitted) && !members.IsVoter(members.FindMember(company)):
+	case errors.Is(err, hostapi.ErrNotAdmitted) && !members.IsVoter(members.FindMember(company)):
 		return fmt.Errorf("%w: company %s does not vote", issuerapi.ErrDenied, company)
-	case errors.Is(err, clientcore.ErrNotAdmitted):
+	case errors.Is(err, hostapi.ErrNotAdmitted):
 		return errors.New("the cluster does not admit this issuer: its CA is revoked, its root is replaced or its company is removed")
 	default:
 		return err

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -40,7 +40,7 @@ func (s *Session) GetSelection(ctx context.Context, selection Selection) (_ []Ge
 		if err == nil {
 			return s.buildGetResults(ctx, encrypted), nil
 		}
-		if !errors.Is(err, ErrCursorTooOld) && !errors.Is(err, clientcore.ErrPinUnavailable) {
+		if !errors.Is(err, ErrCursorTooOld) && !errors.Is(err, hostapi.ErrPinUnavailable) {
 			return nil, err
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -127,7 +127,7 @@ func (r *snapshotRead) decryptResults(ctx context.Context, results []*encryptedR
 		hasProgressed := r.session.countMissingDataKeys(results) < missingCount
 		var refused []*encryptedResult
 		for _, result := range results {
-			isRefused := errors.Is(result.Err, clientcore.ErrRateLimited)
+			isRefused := errors.Is(result.Err, hostapi.ErrRateLimited)
 			if isRefused && mayBeInDebt || hasProgressed && (isRefused || errors.Is(result.Err, context.DeadlineExceeded)) {
 				result.Err, refused = nil, append(refused, result)
 			}

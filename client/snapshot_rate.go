@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
 const (
@@ -41,7 +41,7 @@ func (r *snapshotRate) recordBatch(keyCount int, err error) {
 	switch {
 	case err == nil:
 		r.batchSize = max(r.batchSize, min(2*keyCount, MaxGetManyKeys))
-	case errors.Is(err, clientcore.ErrRateLimited) && keyCount > 1:
+	case errors.Is(err, hostapi.ErrRateLimited) && keyCount > 1:
 		r.batchSize = min(r.batchSize, (keyCount+3)/4)
 	default:
 		return
@@ -53,7 +53,7 @@ func (r *snapshotRate) recordBatch(keyCount int, err error) {
 
 // recordRequest takes the outcome of any attempt.
 func (r *snapshotRate) recordRequest(err error) {
-	if errors.Is(err, clientcore.ErrRateLimited) {
+	if errors.Is(err, hostapi.ErrRateLimited) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.refusalTime, r.refusalErr = time.Now(), err

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -65,7 +65,7 @@ func (r *snapshotRead) cancelWithoutProgress(ctx context.Context, cancel context
 func (r *snapshotRound) sendPointRequest(ctx context.Context, request func(ctx context.Context, point *wire.LogPoint) error) error {
 	if !r.hasLostPoint.Load() {
 		err := r.sendRequest(ctx, func(ctx context.Context) error { return request(ctx, r.point) })
-		if !errors.Is(err, ErrCursorTooOld) && !errors.Is(err, clientcore.ErrPinUnavailable) {
+		if !errors.Is(err, ErrCursorTooOld) && !errors.Is(err, hostapi.ErrPinUnavailable) {
 			return err
 		}
 		r.hasLostPoint.Store(true)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 )
 
@@ -40,7 +40,7 @@ func TestSnapshotTimeoutUnderRateLimit(t *testing.T) {
 				startTime := time.Now()
 				err := read.sendRequest(t.Context(), func(ctx context.Context) error {
 					if time.Since(startTime) < test.refusalDuration {
-						return convertReadError(clientcore.ErrRateLimited, "key")
+						return convertReadError(hostapi.ErrRateLimited, "key")
 					}
 					if test.isAnswered {
 						return nil

@@ -7,7 +7,7 @@ import (
 	"time"
 	"unicode"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -125,12 +125,12 @@ func (s *Session) fetchStatuses(ctx context.Context, timeout time.Duration) (ans
 		answers, err = s.replicas.GetStatus(ctx, timeout)
 		refusalCount := 0
 		for _, answer := range answers {
-			if clientcore.GetRefusalReason(answer.Err) == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
+			if hostapi.GetRefusalReason(answer.Err) == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
 				refusalCount++
 			}
 		}
 		if refusalCount >= s.client.trust.getMembers().GetQuorumSize() {
-			return clientcore.ErrNotAdmitted
+			return hostapi.ErrNotAdmitted
 		}
 		return err
 	})

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
@@ -296,10 +296,10 @@ func (s *Session) submitUntrackedRequest(
 	if isNotAdmitted(err) && s.renewer.isReplaceable(usedNotAfter) {
 		_ = s.renewer.replaceRefusedLogin(ctx, usedNotAfter, err) // For the next write: this one may have been applied.
 	}
-	if errors.Is(err, clientcore.ErrOverloaded) {
+	if errors.Is(err, hostapi.ErrOverloaded) {
 		err = ErrOverloaded
 	}
-	if errors.Is(err, clientcore.ErrNotAdmitted) && !errors.Is(err, ErrOutcomeUnknown) {
+	if errors.Is(err, hostapi.ErrNotAdmitted) && !errors.Is(err, ErrOutcomeUnknown) {
 		err = fmt.Errorf("%w: %w", ErrDenied, err)
 	}
 	if err != nil {

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -187,7 +187,7 @@ func (w *Watcher) resumeWatch(ctx context.Context, ended *connpool.Watch, cause 
 		err = w.startWatch(ctx, Cursor(ended.GetCursor()))
 	}
 	if err != nil && w.isClosed.Load() {
-		return convertWatchError(clientcore.ErrClosed, w.keyOrPrefix)
+		return convertWatchError(hostapi.ErrClosed, w.keyOrPrefix)
 	}
 	if errors.Is(err, context.DeadlineExceeded) && errors.Is(context.Cause(ctx), errResumptionTimeout) {
 		return fmt.Errorf("%w: %w", ErrNoQuorum, err) // The caller of Next tries again after that.
@@ -275,10 +275,10 @@ func (e verdictError) Unwrap() []error { return []error{e.error, connpool.CodeEr
 func convertWatchError(err error, keyOrPrefix string) error {
 	ended, isEnded := errors.AsType[connpool.CodeError](err)
 	switch {
-	case ended.Code == wire.Code_CODE_NOT_ADMITTED, errors.Is(err, clientcore.ErrNotAdmitted):
+	case ended.Code == wire.Code_CODE_NOT_ADMITTED, errors.Is(err, hostapi.ErrNotAdmitted):
 		refusal := err
 		if isEnded {
-			refusal = clientcore.ErrNotAdmitted
+			refusal = hostapi.ErrNotAdmitted
 		}
 		return verdictError{convertReadError(refusal, keyOrPrefix), wire.Code_CODE_NOT_ADMITTED}
 	case isEnded:

@@ -71,7 +71,7 @@ func (h *Host) sendCall(l *link, call *Call) {
 
 func (c *Call) handleReply(h *Host, l *link, message *wire.ReplicaMessage, err error) {
 	if GetRefusalReason(err) == wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED && c.session.handleLapse(l.member) != 0 {
-		err = refusalError{c.session.getLink(l.member).refusal}
+		err = refusalError{Refusal: c.session.getLink(l.member).refusal}
 	}
 	if c.isDone {
 		return

@@ -9,12 +9,12 @@
 package clientcore
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/orderstat"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -28,21 +28,6 @@ const (
 	signatureCacheCapacity = 64
 )
 
-// Errors of operations.
-var (
-	// ErrNotAdmitted reports that q replicas refused the session's certificate.
-	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
-	// ErrOverloaded reports a request that had no effect, because the host starts such requests faster than they complete.
-	ErrOverloaded = errors.New("the cluster or this host is overloaded")
-	// ErrRateLimited reports that more than f replicas refused a read because of its company's request rate.
-	ErrRateLimited = errors.New("the company has exceeded its quota of requests per second")
-	// ErrHistoryChanged reports that q replicas refused the session because their cluster ID is new.
-	ErrHistoryChanged = errors.New("history changed: the cluster was restored and has a new cluster ID")
-	// ErrPinUnavailable reports a read at a pinned point for which no quorum was found, while a member lacks the pin (R9).
-	ErrPinUnavailable = errors.New("too few replicas have the pinned state")
-	ErrClosed         = errors.New("the client or session is closed")
-)
-
 // Config describes a host.
 type Config struct {
 	ClusterID wire.Digest
@@ -52,27 +37,6 @@ type Config struct {
 	HostKey signature.Signer
 	// Seed must be secret, because it hides each write from the holders of its neighbours' receipts.
 	Seed [32]byte
-}
-
-// Statistics converts to client.Statistics, which documents the fields.
-type Statistics struct {
-	HandshakeCount                                                                               uint64
-	ReadCount                                                                                    uint64
-	WidenedReadCount                                                                             uint64
-	SecondRoundCount                                                                             uint64
-	WriteCount                                                                                   uint64
-	ResendCount                                                                                  uint64
-	MalformedReplyCount, WrongEpochReplyCount, InactiveKeyReplyCount, InvalidSignatureReplyCount uint64
-	OutvotedReadReplyCount, OutvotedWriteReplyCount                                              uint64
-	UnconfirmedReadCount                                                                         uint64
-	UntrustedServerCount, InvalidBindingCount                                                    uint64
-	ForgedRecordCount                                                                            uint64
-}
-
-// MemberCounters converts to client.MemberCounters, which documents the fields.
-type MemberCounters struct {
-	Name                                  string
-	OutvotedCount, ForgedCount, LateCount uint64
 }
 
 // Dial asks for a connection. The driver answers with HandleConnected or HandleDisconnected.
@@ -116,7 +80,7 @@ type Host struct {
 	source     *rand.ChaCha8
 	random     *rand.Rand
 	verifier   *signature.Verifier
-	statistics Statistics
+	statistics hostapi.Statistics
 	// now and messageBytes describe the current event.
 	now          time.Time
 	messageBytes int
@@ -174,11 +138,11 @@ func NewHost(config Config) *Host {
 func (h *Host) GetMembers() *membership.MemberList { return h.members }
 
 // GetStatistics returns the host's counters.
-func (h *Host) GetStatistics() Statistics { return h.statistics }
+func (h *Host) GetStatistics() hostapi.Statistics { return h.statistics }
 
 // GetMemberCounters returns one entry per member.
-func (h *Host) GetMemberCounters() []MemberCounters {
-	counters := make([]MemberCounters, len(h.links))
+func (h *Host) GetMemberCounters() []hostapi.MemberCounters {
+	counters := make([]hostapi.MemberCounters, len(h.links))
 	for member, l := range h.links {
 		counters[member] = l.counters
 		counters[member].Name = h.members.Members[member].Name

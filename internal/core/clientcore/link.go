@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -114,7 +115,7 @@ type link struct {
 	roundTrip time.Duration
 	// lastErr is the member's last failure, for error messages.
 	lastErr  error
-	counters MemberCounters
+	counters hostapi.MemberCounters
 }
 
 func (h *Host) startDial(l *link) {

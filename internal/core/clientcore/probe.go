@@ -1,15 +1,11 @@
 package clientcore
 
 import (
-	"errors"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// ErrProbeUnsettled reports a probe for which fewer than q members were connected or agreed.
-var ErrProbeUnsettled = errors.New("no quorum of members gave the same answer")
 
 // Probe is one read of the last executed block from every connected member, each of which sends the whole
 // result. Unlike any other read, it completes only once all answers are in the member counters.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -31,25 +32,25 @@ func TestProbeJudgesTheSlowestMember(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		script     replicatest.Script
-		expected   clientcore.MemberCounters
+		expected   hostapi.MemberCounters
 		isCompared bool
 	}{
 		"correct": {isCompared: true},
-		"silent":  {script: replicatest.DropReplies, expected: clientcore.MemberCounters{LateCount: 1}},
+		"silent":  {script: replicatest.DropReplies, expected: hostapi.MemberCounters{LateCount: 1}},
 		"refusal": {
 			script:   replicatest.RefuseRequests,
-			expected: clientcore.MemberCounters{LateCount: 1},
+			expected: hostapi.MemberCounters{LateCount: 1},
 		},
 		"another answer for the same state": {
 			script: replicatest.EditResults(func(_ *wire.Read, result *wire.QueryResult) bool {
 				result.Head.TimeNs--
 				return true
 			}),
-			expected: clientcore.MemberCounters{OutvotedCount: 1}, isCompared: true,
+			expected: hostapi.MemberCounters{OutvotedCount: 1}, isCompared: true,
 		},
 		"another answer for another state": {script: editAnswer(replicatest.ForgeAnswer)},
 		"another result under the true digest": {
-			script: editAnswer(func(answer *wire.FrameAnswer) { answer.Results[len(answer.Results)-1] ^= 1 }), expected: clientcore.MemberCounters{ForgedCount: 1},
+			script: editAnswer(func(answer *wire.FrameAnswer) { answer.Results[len(answer.Results)-1] ^= 1 }), expected: hostapi.MemberCounters{ForgedCount: 1},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -319,14 +319,14 @@ func (h *Host) handleRefusals(frame *readFrame, index int, read *Read) {
 	for member, l := range h.links {
 		reason := frame.round.GetRefusal(index, member)
 		if reason != 0 && GetRefusalReason(l.lastErr) == 0 {
-			l.lastErr = refusalError{&wire.Refusal{Reason: reason}}
+			l.lastErr = refusalError{Refusal: &wire.Refusal{Reason: reason}}
 		}
 		if reason == 0 && member < len(frame.refusals) {
 			reason = frame.refusals[member]
 		}
 		if reason == wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED {
 			if reason = read.session.handleLapse(member); reason != 0 { // The refusal of the proof says more.
-				l.lastErr = refusalError{read.session.getLink(member).refusal}
+				l.lastErr = refusalError{Refusal: read.session.getLink(member).refusal}
 			}
 		}
 		// Some members refuse a revoked identity's session while the others answer it. Both state the same.

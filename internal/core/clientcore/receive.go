@@ -21,22 +21,6 @@ const (
 
 var errUnbound = errors.New("the channel has no unexpired binding")
 
-// refusalError is one replica's unsigned refusal.
-type refusalError struct{ refusal *wire.Refusal }
-
-func (e refusalError) Error() string {
-	reason := strings.ToLower(strings.TrimPrefix(e.refusal.GetReason().String(), "REFUSAL_REASON_"))
-	return fmt.Sprintf("refused: reason=%s detail=%.200q", reason, e.refusal.GetDetail())
-}
-
-func getRefusal(err error) *wire.Refusal {
-	refused, _ := errors.AsType[refusalError](err)
-	return refused.refusal
-}
-
-// GetRefusalReason returns zero unless err is a replica's refusal.
-func GetRefusalReason(err error) wire.RefusalReason { return getRefusal(err).GetReason() }
-
 // HandleMessage retains message, which was decoded from byteCount bytes. It returns an error if the driver
 // must close the connection.
 func (h *Host) HandleMessage(now time.Time, member int, message *wire.ReplicaMessage, byteCount int) error {
@@ -112,9 +96,9 @@ func (h *Host) handleReply(l *link, message *wire.ReplicaMessage) {
 	delete(l.conn.pending, message.RequestId)
 	if refusal := message.GetRefusal(); refusal != nil {
 		if refusal.Reason != wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED || l.lastErr == nil { // The refusal of the proof says more.
-			l.lastErr = refusalError{refusal}
+			l.lastErr = refusalError{Refusal: refusal}
 		}
-		handler.handleReply(h, l, nil, refusalError{refusal})
+		handler.handleReply(h, l, nil, refusalError{Refusal: refusal})
 	} else {
 		handler.handleReply(h, l, message, nil)
 	}

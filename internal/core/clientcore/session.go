@@ -217,7 +217,7 @@ func (s *Session) handleOpenReply(member int, message *wire.ReplicaMessage) erro
 	if state.unansweredProofs, state.refusal = 0, message.GetRefusal(); state.refusal != nil {
 		s.proved.Remove(member) // The next request proves it again.
 		s.credential.refusing.Add(member)
-		return refusalError{state.refusal}
+		return refusalError{Refusal: state.refusal}
 	}
 	s.credential.refusing.Remove(member)
 	s.open |= s.proved & (1 << member)

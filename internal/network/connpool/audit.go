@@ -24,12 +24,11 @@ func (s *Session) FetchAudit(ctx context.Context, member int, request *wire.Audi
 			case <-ctx.Done():
 				return
 			}
-			isTransferring = s.pool.host.IsTransferring(s.pool.lockHost(), member)
-			s.pool.mutex.Unlock()
+			isTransferring = s.pool.driver.isTransferring(member)
 		}
 	}()
-	request.Session = s.core.GetNumber()
-	received, err := s.askMember(ctx, member, &wire.ClientMessage{Body: &wire.ClientMessage_AuditFetch{AuditFetch: request}})
+	control := &wire.RequestControl{Call: &wire.RequestControl_AuditFetch{AuditFetch: request}}
+	received, err := s.askMember(ctx, member, control)
 	if err != nil && errors.Is(context.Cause(ctx), errNoReply) && errors.Is(err, context.Canceled) {
 		return nil, errNoReply
 	}

@@ -13,8 +13,9 @@ import (
 // FetchBackupPart asks one member about the checkpoint that the session's company requested at
 // sequence: for a part, or for its signature if part is nil. The reply is not verified.
 func (s *Session) FetchBackupPart(ctx context.Context, member int, sequence uint64, part *uint32) (*wire.BackupPart, error) {
-	request := &wire.BackupFetch{Session: s.core.GetNumber(), Sequence: sequence, Part: part}
-	received, err := s.askMember(ctx, member, &wire.ClientMessage{Body: &wire.ClientMessage_BackupFetch{BackupFetch: request}})
+	request := &wire.BackupFetch{Sequence: sequence, Part: part}
+	control := &wire.RequestControl{Call: &wire.RequestControl_BackupFetch{BackupFetch: request}}
+	received, err := s.askMember(ctx, member, control)
 	if err == nil && received.GetBackupPart() == nil {
 		return nil, quorum.ErrMalformedReply
 	}

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -24,54 +24,19 @@ var (
 	errRemoved = errors.New("the company was removed")
 )
 
-// runOperation calls start under the pool's mutex, and returns the operation's error. It takes cancel as
-// unlockAndWait does.
-func (s *Session) runOperation(ctx context.Context, operation *clientcore.Operation, start func(now time.Time), cancel func() error) error {
-	pool, owner := s.pool, acquireWaiter(ctx)
-	defer owner.release()
-	operation.Owner = owner
-	now := pool.lockHost()
-	if err := s.CheckOpen(); err != nil {
-		pool.mutex.Unlock()
-		return err
-	}
-	start(now)
-	if err := pool.unlockAndWait(now, owner, cancel); err != nil {
-		return err
-	}
-	return operation.Err
-}
-
-// callMember sends message to one member once, and returns the reply, the refusal or why ctx ended.
-func (s *Session) callMember(ctx context.Context, member int, message *wire.ClientMessage) (*wire.ReplicaMessage, error) {
-	call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: message.Body}}
-	if err := s.runCall(ctx, call); err != nil {
-		return nil, err
-	}
-	return call.Reply, nil
-}
-
-// runCall proves no identity if s.core is nil.
-func (s *Session) runCall(ctx context.Context, call *clientcore.Call) error {
-	return s.runOperation(ctx, &call.Operation, func(now time.Time) { s.pool.host.StartCall(now, s.core, call) }, func() error {
-		s.pool.host.CancelCall(call)
-		return DescribeContextEnd(ctx)
-	})
-}
-
-// askMember is callMember, repeated after a temporary refusal.
-func (s *Session) askMember(ctx context.Context, member int, message *wire.ClientMessage) (*wire.ReplicaMessage, error) {
+// askMember is driver.callMember, repeated after a temporary refusal.
+func (s *Session) askMember(ctx context.Context, member int, control *wire.RequestControl) (*wire.MemberMessage, error) {
 	for {
-		reply, err := s.callMember(ctx, member, message)
-		switch clientcore.GetRefusalReason(err) {
+		reply := s.pool.driver.callMember(ctx, s, member, control)
+		switch hostapi.GetRefusalReason(reply.err) {
 		case wire.RefusalReason_REFUSAL_REASON_OVERLOADED, wire.RefusalReason_REFUSAL_REASON_RATE_LIMITED, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED:
 		default:
-			return reply, err
+			return reply.message, reply.err
 		}
 		select {
 		case <-time.After(fetchRetryInterval):
 		case <-ctx.Done():
-			return nil, err
+			return nil, reply.err
 		}
 	}
 }
@@ -106,7 +71,7 @@ func (s *Session) GetStatus(ctx context.Context, timeout time.Duration) ([]Membe
 }
 
 func (s *Session) requestStatuses(ctx context.Context, timeout time.Duration) []MemberStatus {
-	request := &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}
+	request := &wire.RequestControl{Call: &wire.RequestControl_Status{Status: true}}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return s.callEveryMember(ctx, maxGatewayFailoverDelay+timeout, request, s.pool.GetMembers().GetFaultCount()+1, func() { time.AfterFunc(timeout, cancel) })
@@ -117,7 +82,7 @@ func (s *Session) requestStatuses(ctx context.Context, timeout time.Duration) []
 func (s *Session) OpenEverywhere(ctx context.Context, timeout time.Duration) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s.callEveryMember(ctx, timeout, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}, s.pool.GetMembers().GetQuorumSize(), func() {
+	s.callEveryMember(ctx, timeout, &wire.RequestControl{}, s.pool.GetMembers().GetQuorumSize(), func() {
 		delay := maxDelayAfterQuorum // A silent member must leave the caller time for its requests.
 		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 			delay = min(delay, time.Until(deadline)/4)
@@ -127,7 +92,9 @@ func (s *Session) OpenEverywhere(ctx context.Context, timeout time.Duration) {
 }
 
 // callEveryMember calls onReplies once voterCount voters have replied.
-func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, message *wire.ClientMessage, voterCount int, onReplies func()) []MemberStatus {
+func (s *Session) callEveryMember(
+	ctx context.Context, timeout time.Duration, control *wire.RequestControl, voterCount int, onReplies func(),
+) []MemberStatus {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var replyCount atomic.Int64
@@ -141,11 +108,12 @@ func (s *Session) callEveryMember(ctx context.Context, timeout time.Duration, me
 			continue
 		}
 		callers.Go(func() {
-			reply, err := s.callMember(ctx, member, message)
+			reply := s.pool.driver.callMember(ctx, s, member, control)
+			err := reply.err
 			if err == nil && members.IsVoter(member) && replyCount.Add(1) == int64(voterCount) {
 				onReplies()
 			}
-			status.Report, status.Err, status.ArrivalTime = reply.GetStatusReport(), err, time.Now()
+			status.Report, status.Err, status.ArrivalTime = reply.message.GetStatusReport(), err, time.Now()
 			switch status.RoundTrip = status.ArrivalTime.Sub(startTime); {
 			case err != nil && errors.Is(err, ctx.Err()):
 				status.Err = errNoReply

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -26,7 +26,8 @@ type issuerAnswer struct {
 }
 
 // CheckIssuer returns nil once q members of one epoch admit an issuer's chain (R10). It needs no session, and follows
-// the member list. It returns clientcore.ErrNotAdmitted or ErrHistoryChanged after such refusals, and ErrNoQuorum when ctx ends.
+// the member list. It returns hostapi.ErrNotAdmitted or ErrHistoryChanged after such refusals, and ErrNoQuorum when
+// ctx ends.
 func (p *Pool) CheckIssuer(ctx context.Context, chain *wire.CertificateChain) error {
 	for {
 		if err := p.checkIssuerWithMembers(ctx, chain, p.GetMembers()); !errors.Is(err, errMembersChanged) {
@@ -39,7 +40,7 @@ func (p *Pool) checkIssuerWithMembers(ctx context.Context, chain *wire.Certifica
 	check := &wire.IssuerCheck{Chain: chain, ClusterId: p.config.ClusterID[:], MemberListVersion: members.Version}
 	answers := make([]issuerAnswer, members.GetMemberCount())
 	for latest := range pollVoters(ctx, members, func(ctx context.Context, member int) issuerAnswer { return p.fetchIssuerAnswer(ctx, member, check) }) {
-		if errors.Is(latest.err, clientcore.ErrClosed) {
+		if errors.Is(latest.err, hostapi.ErrClosed) {
 			return latest.err
 		}
 		if p.GetMembers() != members {
@@ -60,25 +61,24 @@ func (p *Pool) checkIssuerWithMembers(ctx context.Context, chain *wire.Certifica
 		case latest.err == nil:
 			return nil
 		case refusal == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED:
-			return clientcore.ErrNotAdmitted
+			return hostapi.ErrNotAdmitted
 		case refusal == wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED:
-			return clientcore.ErrHistoryChanged
+			return hostapi.ErrHistoryChanged
 		}
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return fmt.Errorf("check the issuer's certificate: %w: %w (%s)", ErrNoQuorum, DescribeContextEnd(ctx), p.host.DescribeMembers())
+	return fmt.Errorf("check the issuer's certificate: %w: %w (%s)",
+		ErrNoQuorum, DescribeContextEnd(ctx), p.driver.describeMembers())
 }
 
 func (p *Pool) fetchIssuerAnswer(ctx context.Context, member int, check *wire.IssuerCheck) issuerAnswer {
-	call := &clientcore.Call{Member: member, Message: &wire.ClientMessage{Body: &wire.ClientMessage_IssuerCheck{IssuerCheck: check}}}
-	err := (&Session{pool: p}).runCall(ctx, call)
-	switch {
+	control := &wire.RequestControl{Call: &wire.RequestControl_IssuerCheck{IssuerCheck: check}}
+	reply := p.driver.callMember(ctx, nil, member, control)
+	switch err := reply.err; {
 	case err != nil:
-		return issuerAnswer{member: member, verdict: issuerVerdict{refusal: clientcore.GetRefusalReason(err)}, err: err}
-	case call.Epoch == nil:
+		return issuerAnswer{member: member, verdict: issuerVerdict{refusal: hostapi.GetRefusalReason(err)}, err: err}
+	case reply.epoch == nil:
 		return issuerAnswer{member: member, err: quorum.ErrMalformedReply}
 	default:
-		return issuerAnswer{member: member, verdict: issuerVerdict{epochDigest: call.Epoch.Digest}}
+		return issuerAnswer{member: member, verdict: issuerVerdict{epochDigest: reply.epoch.Digest}}
 	}
 }

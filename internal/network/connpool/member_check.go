@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -29,20 +29,20 @@ func (s *Session) CheckMembers(ctx context.Context) error {
 		probe, err := s.runProbe(ctx)
 		switch {
 		case err == nil:
-			if probe.LastChange != lastSequence {
+			if probe.lastChange != lastSequence {
 				spacing = busyProbeSpacing
 			}
-			answered, settledCount, lastSequence = answered|probe.Answered, settledCount+1, probe.LastChange
-			for member := range probe.Compared.All() {
-				if previous, wasCompared := comparedSequences[member]; wasCompared && previous != probe.LastChange {
+			answered, settledCount, lastSequence = answered|probe.answered, settledCount+1, probe.lastChange
+			for member := range probe.compared.All() {
+				if previous, wasCompared := comparedSequences[member]; wasCompared && previous != probe.lastChange {
 					comparedTwice.Add(member)
 				}
-				comparedSequences[member] = probe.LastChange
+				comparedSequences[member] = probe.lastChange
 			}
 			if answered == comparedTwice || comparedTwice != 0 && settledCount >= maxSettledProbeCount {
 				return nil
 			}
-		case !errors.Is(err, clientcore.ErrProbeUnsettled):
+		case !errors.Is(err, hostapi.ErrProbeUnsettled):
 			return err
 		}
 		select {
@@ -53,27 +53,21 @@ func (s *Session) CheckMembers(ctx context.Context) error {
 	if settledCount > 0 {
 		return nil
 	}
-	s.pool.mutex.Lock()
-	defer s.pool.mutex.Unlock()
-	return fmt.Errorf("%w: %w (%s)", ErrNoQuorum, DescribeContextEnd(ctx), s.pool.host.DescribeMembers())
+	return fmt.Errorf("%w: %w (%s)", ErrNoQuorum, DescribeContextEnd(ctx), s.pool.driver.describeMembers())
 }
 
-// runProbe returns clientcore.ErrProbeUnsettled if ctx ends.
-func (s *Session) runProbe(ctx context.Context) (*clientcore.Probe, error) {
-	probe := &clientcore.Probe{}
-	err := s.runOperation(ctx, &probe.Operation, func(now time.Time) { s.pool.host.StartProbe(now, s.core, probe) }, func() error {
-		s.pool.host.Cancel(&probe.Operation)
-		return clientcore.ErrProbeUnsettled
-	})
-	if errors.Is(err, clientcore.ErrHistoryChanged) {
-		return nil, fmt.Errorf("%w: %w", ErrNoQuorum, err)
+// runProbe returns hostapi.ErrProbeUnsettled if ctx ends.
+func (s *Session) runProbe(ctx context.Context) (probeResult, error) {
+	probe, err := s.pool.driver.probe(ctx, s)
+	if errors.Is(err, hostapi.ErrHistoryChanged) {
+		return probe, fmt.Errorf("%w: %w", ErrNoQuorum, err)
 	}
 	if err != nil {
-		return nil, err
+		return probe, err
 	}
-	result, err := wire.DecodeQueryResult(probe.Result)
+	result, err := wire.DecodeQueryResult(probe.encoded)
 	if result.GetCode() == wire.Code_CODE_NOT_ADMITTED {
-		err = clientcore.ErrNotAdmitted
+		err = hostapi.ErrNotAdmitted
 	}
 	return probe, err
 }

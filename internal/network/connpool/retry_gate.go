@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
 const (
@@ -41,7 +41,7 @@ func (g RetryGate) RunRequest(ctx context.Context, timeout time.Duration, limitE
 	}
 	for attempt, startTime := 1, time.Now(); errors.Is(err, limitErr) && (timeout == 0 || time.Since(startTime) < timeout); attempt++ {
 		delay := minRetryDelay
-		if errors.Is(err, clientcore.ErrRateLimited) {
+		if errors.Is(err, hostapi.ErrRateLimited) {
 			// The factors are 1, 2, 1, 4, 1, 2, 1, 8 and so on: a long delay lets all buckets refill, and short ones compete with other callers.
 			delay *= time.Duration(min(attempt&-attempt, maxRetryDelayFactor))
 		}

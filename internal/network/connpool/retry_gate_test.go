@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
 // Each of four replicas admits a read if its bucket is not in debt, and their debts end at different times.
@@ -32,7 +32,7 @@ func TestRetriesFindAQuorumOfBuckets(t *testing.T) {
 					}
 				}
 				if admittedCount < quorumSize {
-					return clientcore.ErrRateLimited
+					return hostapi.ErrRateLimited
 				}
 				return nil
 			}
@@ -41,12 +41,12 @@ func TestRetriesFindAQuorumOfBuckets(t *testing.T) {
 			for range readerCount {
 				readers.Go(func() {
 					for range readCount {
-						assert.NoError(t, gate.RunRequest(t.Context(), timeout, clientcore.ErrRateLimited, read))
+						assert.NoError(t, gate.RunRequest(t.Context(), timeout, hostapi.ErrRateLimited, read))
 					}
 				})
 			}
 			readers.Wait()
-			require.ErrorIs(t, gate.RunRequest(t.Context(), timeout, clientcore.ErrRateLimited, func() error { return clientcore.ErrRateLimited }), clientcore.ErrRateLimited)
+			require.ErrorIs(t, gate.RunRequest(t.Context(), timeout, hostapi.ErrRateLimited, func() error { return hostapi.ErrRateLimited }), hostapi.ErrRateLimited)
 		})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -37,7 +36,8 @@ func (s *Session) loadRewindSequence(ctx context.Context) uint64 {
 	if !s.pool.rewind.isKnown.Load() {
 		ctx, cancel := context.WithTimeout(ctx, rewindReadTimeout)
 		defer cancel()
-		_, _ = s.runRead(ctx, &clientcore.Read{Message: wire.Read{Query: &wire.Query{Kind: &wire.Query_Head{Head: &wire.HeadQuery{}}}}}, true)
+		query := &wire.Query{Kind: &wire.Query_Head{Head: &wire.HeadQuery{}}}
+		_, _ = s.pool.runRead(ctx, readRequest{session: s, query: query, isBackground: true})
 	}
 	return s.pool.rewind.sequence.Load()
 }

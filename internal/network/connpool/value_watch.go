@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -20,7 +19,7 @@ func (s *Session) WatchValue(key string) (*Watch, error) {
 
 // ReadThrough is Read as of sequence or later. A correct member must have executed that block.
 func (s *Session) ReadThrough(ctx context.Context, query *wire.Query, sequence uint64) (ReadResult, error) {
-	return s.runRead(ctx, &clientcore.Read{Message: wire.Read{Query: query, ThroughSequence: sequence}}, false)
+	return s.pool.runRead(ctx, readRequest{session: s, query: query, throughSequence: sequence})
 }
 
 // WaitUntilDue returns a block through which the key of a value watch may have changed. Its errors are those of Next.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -78,10 +78,10 @@ func (s *Session) subscribeWatch(watch *Watch) error {
 	if err := s.pool.watches.addWatch(watch); err != nil {
 		return err
 	}
-	now := s.pool.lockHost()
-	defer s.pool.unlockHost(now)
-	if s.pool.watches.isActive(watch) { // Its first read may have ended it, and a surplus subscription fails every check.
-		s.pool.host.Subscribe(now, s.core, watch.id, watch.keyOrPrefix)
+	added := []subscription{{session: s, id: watch.id, keyOrPrefix: watch.keyOrPrefix}}
+	s.pool.driver.subscribe(added)
+	if !s.pool.watches.isActive(watch) { // Its first read may have ended it, and a surplus subscription fails every check.
+		s.pool.driver.unsubscribe(added)
 	}
 	return nil
 }
@@ -89,7 +89,12 @@ func (s *Session) subscribeWatch(watch *Watch) error {
 // readWatchStart returns a block that q replicas have executed and that no saved write follows.
 func (s *Session) readWatchStart(ctx context.Context, keyOrPrefix string, isBackground bool) (sequence uint64, err error) {
 	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}}}
-	answer, err := s.runRead(ctx, &clientcore.Read{Message: wire.Read{Query: query}}, isBackground)
+	if isBackground {
+		var cancel context.CancelFunc
+		ctx, cancel = s.pool.withTransferTimeout(ctx, watchReadTimeout)
+		defer cancel()
+	}
+	answer, err := s.pool.runRead(ctx, readRequest{session: s, query: query, isBackground: isBackground})
 	if err != nil {
 		return 0, err
 	}
@@ -150,4 +155,4 @@ func (w *Watch) GetCursor() Cursor {
 }
 
 // Close ends the watch with ErrClosed. It may be repeated.
-func (w *Watch) Close() { w.session.pool.watches.endWatch(w, clientcore.ErrClosed) }
+func (w *Watch) Close() { w.session.pool.watches.endWatch(w, hostapi.ErrClosed) }

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -71,14 +71,14 @@ func (s *watchSet) collectStatuses(ctx context.Context, watches []quorum.Checked
 	members := s.pool.GetMembers()
 	check, request := quorum.StartWatchCheck(members, watches)
 	replyCount := 0
-	for call := range s.pool.callVoters(ctx, members, &wire.ClientMessage{Body: &wire.ClientMessage_WatchCheck{WatchCheck: request}}) {
-		if call.Err == nil || clientcore.GetRefusalReason(call.Err) != 0 {
+	for call := range s.pool.driver.checkWatches(ctx, members, request) {
+		if call.err == nil || hostapi.GetRefusalReason(call.err) != 0 {
 			replyCount++
 		}
-		if call.Err == nil && call.Epoch != nil && call.Epoch.MemberList == members {
-			check.AddStatus(call.Member, call.Reply.GetWatchStatus())
+		if call.err == nil && call.epoch != nil && call.epoch.MemberList == members {
+			check.AddStatus(call.member, call.message.GetWatchStatus())
 		} else {
-			check.AddStatus(call.Member, nil)
+			check.AddStatus(call.member, nil)
 		}
 		if replyCount >= members.GetQuorumSize() && check.IsSettled() {
 			break
@@ -91,12 +91,12 @@ func (s *watchSet) collectStatuses(ctx context.Context, watches []quorum.Checked
 func (s *watchSet) scheduleLatestReads(watches []*Watch) {
 	limitedGroups := map[string]bool{}
 	for _, candidate := range watches {
-		group := candidate.session.core.GetRateGroup()
+		group := candidate.session.getRateGroup()
 		if limitedGroups[group] {
 			continue
 		}
 		sequence, err := candidate.session.readWatchStart(s.pool.lifetime, candidate.keyOrPrefix, true)
-		if errors.Is(err, clientcore.ErrRateLimited) { // Another company may still read.
+		if errors.Is(err, hostapi.ErrRateLimited) { // Another company may still read.
 			limitedGroups[group] = true
 			continue
 		}

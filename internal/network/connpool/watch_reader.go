@@ -11,13 +11,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // errWatchRateLimited is temporary, so it must not end a watch.
-var errWatchRateLimited = fmt.Errorf("%w: %w", ErrNoQuorum, clientcore.ErrRateLimited)
+var errWatchRateLimited = fmt.Errorf("%w: %w", ErrNoQuorum, hostapi.ErrRateLimited)
 
 // checkWork ends the goroutine's ownership if there is no watch.
 func (s *watchSet) checkWork() (hasWatches, hasDueWatches bool, readInterval time.Duration) {
@@ -95,7 +95,7 @@ func (s *watchSet) readDueWatches() (hasBacklog bool) {
 	// A read is refused as a whole, so it holds only watches that share a request rate.
 	groups := map[string][]*Watch{}
 	for _, watch := range watches {
-		group := watch.session.core.GetRateGroup()
+		group := watch.session.getRateGroup()
 		groups[group] = append(groups[group], watch)
 	}
 	for _, group := range groups {
@@ -125,12 +125,12 @@ func (s *watchSet) readGroup(watches []*Watch, throughSequence uint64) (hasBackl
 			batch = batch[:max(1, answeredCount)] // The next read starts with the watches that did not fit.
 		case errors.Is(err, ErrNoQuorum):
 			return hasBacklog, err
-		case errors.Is(err, clientcore.ErrRateLimited):
+		case errors.Is(err, hostapi.ErrRateLimited):
 			s.recordRateLimit(watches)
 			return false, nil
-		case errors.Is(err, clientcore.ErrNotAdmitted):
+		case errors.Is(err, hostapi.ErrNotAdmitted):
 			s.endUnadmittedWatches(batch)
-		case !errors.Is(err, clientcore.ErrClosed): // A session that closes ends only its own watches.
+		case !errors.Is(err, hostapi.ErrClosed): // A session that closes ends only its own watches.
 			s.endWatches(batch, err)
 		}
 		watches = watches[len(batch):]
@@ -164,7 +164,7 @@ func (s *watchSet) endUnadmittedWatches(watches []*Watch) {
 	for session, own := range bySession {
 		readers.Go(func() {
 			_, err := session.readWatchStart(s.pool.lifetime, own[0].keyOrPrefix, true)
-			if errors.Is(err, clientcore.ErrNotAdmitted) || errors.Is(err, CodeError{wire.Code_CODE_NOT_ADMITTED}) {
+			if errors.Is(err, hostapi.ErrNotAdmitted) || errors.Is(err, CodeError{wire.Code_CODE_NOT_ADMITTED}) {
 				s.endWatches(own, err)
 			}
 		})
@@ -175,15 +175,20 @@ func (s *watchSet) endUnadmittedWatches(watches []*Watch) {
 // readBatch returns for how many of the first watches it has read, and whether the page of one ended early.
 func (s *watchSet) readBatch(watches []*Watch, throughSequence uint64,
 ) (answeredCount int, isTruncated bool, err error) {
-	batch := &clientcore.Read{Message: wire.Read{ThroughSequence: throughSequence, WatchReads: make([]*wire.WatchRead, len(watches))}, WatchSessions: make([]*clientcore.Session, len(watches))}
+	batch := readRequest{
+		session: watches[0].session, throughSequence: throughSequence, isBackground: true,
+		watchReads: make([]*wire.WatchRead, len(watches)), watchSessions: make([]*Session, len(watches)),
+	}
 	reads, cursors := make([]wire.WatchRead, len(watches)), make([]wire.ChangeCursor, len(watches))
 	for index, watch := range watches { // Only this goroutine changes the readCursor of a due watch.
 		read, from := &reads[index], &cursors[index]
 		from.Sequence, from.Offset = watch.readCursor.Sequence, watch.readCursor.Offset
-		read.Session, read.KeyOrPrefix, read.From = watch.session.core.GetNumber(), watch.keyOrPrefix, from
-		batch.WatchSessions[index], batch.Message.WatchReads[index] = watch.session.core, read
+		read.KeyOrPrefix, read.From = watch.keyOrPrefix, from
+		batch.watchSessions[index], batch.watchReads[index] = watch.session, read
 	}
-	answer, err := watches[0].session.runRead(s.pool.lifetime, batch, true)
+	ctx, cancel := s.pool.withTransferTimeout(s.pool.lifetime, watchReadTimeout)
+	defer cancel()
+	answer, err := s.pool.runRead(ctx, batch)
 	if err != nil {
 		return 0, false, err
 	}

@@ -86,9 +86,7 @@ func (s *watchSet) endWatch(watch *Watch, cause error) {
 	if isActive {
 		signalWakeup(watch.wakeup)
 		signalWakeup(s.wakeup)
-		now := s.pool.lockHost()
-		s.pool.host.Unsubscribe(watch.session.core, watch.id)
-		s.pool.unlockHost(now)
+		s.pool.driver.unsubscribe([]subscription{{session: watch.session, id: watch.id}})
 	}
 }
 
@@ -136,6 +134,10 @@ func (s *watchSet) handleHints(member int, hints *wire.Hints) {
 			}
 		}
 	}
+}
+
+func (s *watchSet) forgetMember(member int) {
+	s.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(member) })
 }
 
 // forgetHints calls forget with the hints of each watch.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -43,53 +42,23 @@ type WriteOutcome struct {
 // Write returns the recorded outcome of a request, which may be a rejection. After ErrOutcomeUnknown the
 // request may have executed, or may until its deadline (W5). Any other error means that it was not sent.
 func (s *Session) Write(ctx context.Context, payload Payload) (WriteOutcome, error) {
-	rewindSequence := s.loadRewindSequence(ctx)
-	pool, owner := s.pool, acquireWaiter(ctx)
-	defer owner.release()
-	write := &clientcore.Write{
-		Transaction: payload.Transaction, MembershipCommand: payload.MembershipCommand, IsCommand: !payload.IsData,
-		Lifetime: maxSignedLifetime, OutcomeTimeout: maxWriteLifetime - maxSignedLifetime, RewindSequence: rewindSequence,
+	request := writeRequest{
+		Payload: payload, lifetime: maxSignedLifetime, outcomeTimeout: maxWriteLifetime - maxSignedLifetime,
+		rewindSequence: s.loadRewindSequence(ctx),
 	}
-	write.CallerDeadline, _ = ctx.Deadline()
-	if !write.CallerDeadline.IsZero() && payload.SettleTimeout <= 0 {
-		write.Deadline = write.CallerDeadline.Add(deadlineMargin)
+	if deadline, hasDeadline := ctx.Deadline(); payload.SettleTimeout > 0 {
+		request.lifetime = min(request.lifetime-deadlineMargin, payload.SettleTimeout) + deadlineMargin
+	} else if hasDeadline {
+		request.deadline = deadline.Add(deadlineMargin)
 	}
-	if write.Owner = owner; payload.SettleTimeout > 0 {
-		write.Lifetime = min(write.Lifetime-deadlineMargin, payload.SettleTimeout) + deadlineMargin
-		var cancel context.CancelFunc
-		owner.ctx, cancel = context.WithCancel(ctx)
-		defer func() { cancel() }() // The write is done by then, so OnFirstSend cannot run.
-		write.OnFirstSend = func() {
-			cancel()
-			owner.ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), payload.SettleTimeout)
-		}
+	return s.pool.driver.write(ctx, s, request)
+}
+
+// describeWriteFailure returns the error of a write that was sent and has failed with cause. code is that of its last
+// result, if any.
+func (p *Pool) describeWriteFailure(cause error, code wire.Code) error {
+	if code == wire.Code_CODE_PAST_DEADLINE {
+		p.rewind.isKnown.Store(false)
 	}
-	now := pool.lockHost()
-	if err := s.CheckOpen(); err != nil {
-		pool.mutex.Unlock()
-		return WriteOutcome{}, err
-	}
-	pool.host.StartWrite(now, s.core, write)
-	if err := pool.unlockAndWait(now, owner, func() error {
-		pool.host.Cancel(&write.Operation)
-		kind := ErrNoQuorum
-		if write.WasSent() {
-			kind = ErrOutcomeUnknown
-		}
-		return fmt.Errorf("%w: %w (%s)", kind, DescribeContextEnd(owner.ctx), pool.host.DescribeMembers())
-	}); err != nil {
-		return WriteOutcome{}, err
-	}
-	if write.Err == nil {
-		return WriteOutcome{WriteOutcome: write.Outcome, Index: write.Index, Result: &write.Result}, nil
-	}
-	pool.mutex.Lock()
-	defer pool.mutex.Unlock()
-	if !write.WasSent() {
-		return WriteOutcome{}, write.Err
-	}
-	if write.Result.Code == wire.Code_CODE_PAST_DEADLINE {
-		pool.rewind.isKnown.Store(false)
-	}
-	return WriteOutcome{}, fmt.Errorf("%w: %w (%s)", ErrOutcomeUnknown, write.Err, pool.host.DescribeMembers())
+	return fmt.Errorf("%w: %w (%s)", ErrOutcomeUnknown, cause, p.driver.describeMembers())
 }

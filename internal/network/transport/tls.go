@@ -56,7 +56,7 @@ func NewCertificate(privateKey crypto.Signer, chain *wire.CertificateChain) *tls
 // handshake, so a renewed certificate takes effect at once. Clients prove who they are in band.
 // The listener also speaks others, and Conn.GetProtocol tells them apart.
 func NewServerConfig(protocol Protocol, getCertificate func() *tls.Certificate, others ...Protocol) *tls.Config {
-	return ownVersions.newServerConfig(append([]Protocol{protocol}, others...), getCertificate)
+	return protocol.getVersions().newServerConfig(append([]Protocol{protocol}, others...), getCertificate)
 }
 
 func (r versionRange) newServerConfig(protocols []Protocol, getCertificate func() *tls.Certificate) *tls.Config {
@@ -83,7 +83,7 @@ func (r versionRange) newServerConfig(protocols []Protocol, getCertificate func(
 // NewClientConfig returns the TLS configuration for dialing one member. The server's certificate
 // must chain to that member's root and have the role that serves protocol. Host names are ignored.
 func NewClientConfig(protocol Protocol, chains membership.ChainVerifier, member int) *tls.Config {
-	return ownVersions.newClientConfig(protocol, chains, member)
+	return protocol.getVersions().newClientConfig(protocol, chains, member)
 }
 
 func (r versionRange) newClientConfig(protocol Protocol, chains membership.ChainVerifier, member int) *tls.Config {

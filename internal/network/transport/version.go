@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 )
 
 // Each release speaks the wire versions of its predecessor too, so companies upgrade one at a time. A wire version
@@ -13,6 +15,8 @@ import (
 const (
 	MinWireVersion = 4
 	MaxWireVersion = 4
+	// exchangeWireVersion replaces both in the client, gateway and link protocols under buildinfo.UsesExchange.
+	exchangeWireVersion = 5
 )
 
 // A server can select only an ALPN name that the dialer offers. So a dialer also offers these two, with which a server
@@ -25,7 +29,14 @@ const (
 // versionRange is the wire versions from oldest through newest.
 type versionRange struct{ oldest, newest int }
 
-var ownVersions = versionRange{oldest: MinWireVersion, newest: MaxWireVersion}
+// getVersions returns the wire versions that this build speaks in the protocol.
+func (p Protocol) getVersions() versionRange {
+	isRequestPath := p == ClientProtocol || p == GatewayProtocol || p == LinkProtocol
+	if isRequestPath && buildinfo.UsesExchange {
+		return versionRange{oldest: exchangeWireVersion, newest: exchangeWireVersion}
+	}
+	return versionRange{oldest: MinWireVersion, newest: MaxWireVersion}
+}
 
 func (r versionRange) String() string {
 	if r.oldest == r.newest {

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 )
 
 type handshakeResult struct {
@@ -66,9 +68,22 @@ func TestHandshakeErrorNamesEndThatIsTooOld(t *testing.T) {
 
 func TestServerRefusesReleasedDialerThatIgnoresSelection(t *testing.T) {
 	released := &tls.Config{NextProtos: []string{"heptad-peer/3"}, InsecureSkipVerify: true}
-	_, server := runHandshake(t, released, ownVersions)
+	_, server := runHandshake(t, released, PeerProtocol.getVersions())
 	require.ErrorIs(t, server.err, ErrWrongProtocol)
 	require.ErrorContains(t, server.err, "the dialer has wire version 3")
+}
+
+func TestRequestPathHasItsOwnWireVersion(t *testing.T) {
+	for _, protocol := range []Protocol{ClientProtocol, GatewayProtocol, LinkProtocol, PeerProtocol, IssuerProtocol} {
+		releasedOffer := versionRange{4, 4}.buildOffer(protocol)
+		name, err := protocol.getVersions().selectName([]Protocol{protocol}, releasedOffer)
+		if buildinfo.UsesExchange && protocol != PeerProtocol && protocol != IssuerProtocol {
+			require.ErrorContains(t, err, "this process has wire version 5; upgrade the dialer")
+			require.Equal(t, dialerTooOldName, name)
+		} else {
+			require.NoError(t, err)
+		}
+	}
 }
 
 func FuzzSelectName(f *testing.F) {

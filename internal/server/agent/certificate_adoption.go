@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
 // maxBackgroundCheckCount is half of the bulk reads that a client sends per round trip. A request's lineage check is
@@ -85,7 +85,7 @@ func (s *workloadSet) startRevocationCheck(w *workload) {
 			if err == nil || errors.Is(err, client.ErrDenied) {
 				// The replicas refuse the session of an expired or invalid chain, and in a shortage that of a revoked one,
 				// which checkLineage then finds.
-				current.isRevoked.Store(err != nil && !errors.Is(err, clientcore.ErrNotAdmitted))
+				current.isRevoked.Store(err != nil && !errors.Is(err, hostapi.ErrNotAdmitted))
 				current.hasVerdict.Store(true)
 			}
 			return err

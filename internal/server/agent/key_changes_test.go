@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
 func TestReplacedVersionPrecedesGapOfRestore(t *testing.T) {
@@ -67,7 +67,7 @@ type onceLimitedReader struct {
 func (r *onceLimitedReader) GetMetadata(context.Context, string) (client.KeyMetadata, error) {
 	if !r.hasRefused {
 		r.hasRefused = true
-		return client.KeyMetadata{}, errors.Join(client.ErrRateLimited, clientcore.ErrRateLimited)
+		return client.KeyMetadata{}, errors.Join(client.ErrRateLimited, hostapi.ErrRateLimited)
 	}
 	return client.KeyMetadata{CurrentVersion: 1}, nil
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 )
 
@@ -20,7 +20,7 @@ type feedReader struct {
 }
 
 func (r feedReader) runRead(ctx context.Context, read func(context.Context) error) error {
-	return r.retries.RunRequest(ctx, r.timeout, clientcore.ErrRateLimited, func() error {
+	return r.retries.RunRequest(ctx, r.timeout, hostapi.ErrRateLimited, func() error {
 		ctx, cancel := context.WithTimeout(ctx, r.timeout)
 		defer cancel()
 		return read(ctx)

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/base/admission"
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -64,7 +64,7 @@ func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query 
 	defer c.readPermits.Release()
 	// The caller would repeat a failed call, which costs more than the read: a login has another issuer check.
 	var result *wire.QueryResult
-	err := connpool.NewRetryGate().RunRequest(ctx, 0, clientcore.ErrOverloaded, func() (err error) {
+	err := connpool.NewRetryGate().RunRequest(ctx, 0, hostapi.ErrOverloaded, func() (err error) {
 		result, err = c.readCluster(ctx, query)
 		return err
 	})

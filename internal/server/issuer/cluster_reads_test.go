@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -16,7 +16,7 @@ func TestCallOutlastsReadsThatAreRefusedForOverload(t *testing.T) {
 	var readCount atomic.Int32
 	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
 		if query.GetWraps() != nil && readCount.Add(1) < 3 {
-			return nil, clientcore.ErrOverloaded
+			return nil, hostapi.ErrOverloaded
 		}
 		return &wire.QueryResult{Code: wire.Code_CODE_OK}, nil
 	})

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/testing/harness/checker"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -24,7 +24,7 @@ const overloadRetryInterval = 20 * time.Millisecond
 func (s *system) readEpoch(ctx context.Context, number *uint64) (*membership.Epoch, error) {
 	query := &wire.Query{Kind: &wire.Query_Epoch{Epoch: &wire.EpochQuery{Number: number}}}
 	answer, err := s.auditor.Read(ctx, query)
-	for errors.Is(err, clientcore.ErrOverloaded) && ctx.Err() == nil { // The run's own load must not fail its check.
+	for errors.Is(err, hostapi.ErrOverloaded) && ctx.Err() == nil { // The run's own load must not fail its check.
 		time.Sleep(overloadRetryInterval)
 		answer, err = s.auditor.Read(ctx, query)
 	}

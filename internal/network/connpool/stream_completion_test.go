@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 )
 
@@ -23,10 +23,19 @@ func openDisconnectedSession(t *testing.T) *Session {
 
 func TestOperationThatCompletesAtItsStartLeavesNoCompletionBehind(t *testing.T) {
 	session := openDisconnectedSession(t)
-	session.pool.wokenCount.Add(1) // Another caller has yet to run, so starts are deferred.
+	driver := getStreamDriver(t, session.pool)
+	driver.wokenCount.Add(1) // Another caller has yet to run, so starts are deferred.
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := session.runProbe(ctx)
-	require.ErrorIs(t, err, clientcore.ErrProbeUnsettled)
-	require.EqualValues(t, 1, session.pool.wokenCount.Load())
+	require.ErrorIs(t, err, hostapi.ErrProbeUnsettled)
+	require.EqualValues(t, 1, driver.wokenCount.Load())
+}
+
+func getStreamDriver(t *testing.T, pool *Pool) *streamDriver {
+	driver, isSelected := pool.driver.(*streamDriver)
+	if !isSelected {
+		t.Skip("this build has another driver")
+	}
+	return driver
 }

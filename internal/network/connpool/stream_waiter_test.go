@@ -24,18 +24,19 @@ func TestLastWokenCallerDispatchesDeferredStarts(t *testing.T) {
 	pool := NewPool(Config{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList, Addresses: addresses})
 	defer pool.Close()
 
+	driver := getStreamDriver(t, pool)
 	woken := acquireWaiter(t.Context())
-	pool.wokenCount.Add(1)
+	driver.wokenCount.Add(1)
 	ctx, cancel := context.WithCancel(t.Context())
 	results := make(chan error, 2)
-	now := pool.lockHost()
-	go func() { results <- pool.unlockAndWait(now, woken, nil) }()
+	now := driver.lockHost()
+	go func() { results <- driver.unlockAndWait(now, woken, nil) }()
 	go func() {
 		_, err := pool.NewSession(cluster.Companies[0].Operator.Credential).ReadAll(ctx, []*wire.Query{wire.NewGetQuery("a", 0), wire.NewGetQuery("b", 0)})
 		results <- err
 	}()
 	require.Eventually(t, func() bool { return pool.GetStatistics().ReadCount == 2 }, time.Minute, time.Millisecond)
-	require.True(t, pool.hasDeferredStarts.Load())
+	require.True(t, driver.hasDeferredStarts.Load())
 
 	woken.completion <- struct{}{}
 	require.NoError(t, <-results)
