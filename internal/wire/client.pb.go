@@ -1012,12 +1012,13 @@ func (x *WatchRead) GetFrom() *ChangeCursor {
 }
 
 // Subscribe asks for hints about a key or prefix (R6), until its session is closed or opened again.
-// The first hint names the replica's executed sequence number.
 type Subscribe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Subscription  uint32                 `protobuf:"varint,1,opt,name=subscription,proto3" json:"subscription,omitempty"` // Chosen by the client; unique within the connection.
-	Session       uint32                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
-	KeyOrPrefix   string                 `protobuf:"bytes,3,opt,name=key_or_prefix,json=keyOrPrefix,proto3" json:"key_or_prefix,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Subscription uint32                 `protobuf:"varint,1,opt,name=subscription,proto3" json:"subscription,omitempty"` // Chosen by the client; unique within the connection.
+	Session      uint32                 `protobuf:"varint,2,opt,name=session,proto3" json:"session,omitempty"`
+	KeyOrPrefix  string                 `protobuf:"bytes,3,opt,name=key_or_prefix,json=keyOrPrefix,proto3" json:"key_or_prefix,omitempty"`
+	// The first block that the client has not read. The replica sends a first hint unless it finds no change since then.
+	FromSequence  uint64 `protobuf:"varint,4,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1072,13 @@ func (x *Subscribe) GetKeyOrPrefix() string {
 		return x.KeyOrPrefix
 	}
 	return ""
+}
+
+func (x *Subscribe) GetFromSequence() uint64 {
+	if x != nil {
+		return x.FromSequence
+	}
+	return 0
 }
 
 // Hints is one replica's unsigned word that subscriptions have changes. It only prompts a read.
@@ -2356,11 +2364,12 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\tWatchRead\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12\"\n" +
 	"\rkey_or_prefix\x18\x02 \x01(\tR\vkeyOrPrefix\x12+\n" +
-	"\x04from\x18\x03 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04from\"m\n" +
+	"\x04from\x18\x03 \x01(\v2\x17.heptad.v1.ChangeCursorR\x04from\"\x92\x01\n" +
 	"\tSubscribe\x12\"\n" +
 	"\fsubscription\x18\x01 \x01(\rR\fsubscription\x12\x18\n" +
 	"\asession\x18\x02 \x01(\rR\asession\x12\"\n" +
-	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\"l\n" +
+	"\rkey_or_prefix\x18\x03 \x01(\tR\vkeyOrPrefix\x12#\n" +
+	"\rfrom_sequence\x18\x04 \x01(\x04R\ffromSequence\"l\n" +
 	"\x05Hints\x12$\n" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12\x1f\n" +

@@ -396,6 +396,7 @@ func (m *Subscribe) CloneVT() *Subscribe {
 	r.Subscription = m.Subscription
 	r.Session = m.Session
 	r.KeyOrPrefix = m.KeyOrPrefix
+	r.FromSequence = m.FromSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1470,6 +1471,9 @@ func (this *Subscribe) EqualVT(that *Subscribe) bool {
 		return false
 	}
 	if this.KeyOrPrefix != that.KeyOrPrefix {
+		return false
+	}
+	if this.FromSequence != that.FromSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3189,6 +3193,11 @@ func (m *Subscribe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FromSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromSequence))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.KeyOrPrefix) > 0 {
 		i -= len(m.KeyOrPrefix)
 		copy(dAtA[i:], m.KeyOrPrefix)
@@ -4817,6 +4826,9 @@ func (m *Subscribe) SizeVT() (n int) {
 	l = len(m.KeyOrPrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FromSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7386,6 +7398,25 @@ func (m *Subscribe) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeyOrPrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromSequence", wireType)
+			}
+			m.FromSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12246,6 +12277,25 @@ func (m *Subscribe) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.KeyOrPrefix = stringValue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromSequence", wireType)
+			}
+			m.FromSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

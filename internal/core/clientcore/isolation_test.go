@@ -27,7 +27,7 @@ func (f *fixture) reconnectNearby(member int) {
 	roundTrip := f.roundTrip
 	f.stopMembers(member)
 	f.isDown[member], f.roundTrip = false, localRoundTrip
-	f.host.Subscribe(f.now, f.session, 1, testKey) // A host dials only on demand.
+	f.host.Subscribe(f.now, f.session, 1, testKey, 0) // A host dials only on demand.
 	f.applyEffects()
 	f.runFor(time.Second)
 	require.False(f.t, f.links[member].isClosed)

@@ -41,7 +41,7 @@ func TestReadsThatFillEveryAnswerStarveNoOtherSession(t *testing.T) {
 func (f *fixture) startExpiredSubscribers() (sessions []*clientcore.Session) {
 	for index := range 2 * maxFailedProofCount {
 		sessions = append(sessions, f.host.NewSession(f.Companies[0].Issue(pki.RoleOperator, fmt.Sprint(index), f.now.Add(-time.Hour)).Credential))
-		f.host.Subscribe(f.now, sessions[index], uint32(index), testKey)
+		f.host.Subscribe(f.now, sessions[index], uint32(index), testKey, 0)
 	}
 	return sessions
 }

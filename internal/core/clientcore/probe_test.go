@@ -50,7 +50,8 @@ func TestProbeJudgesTheSlowestMember(t *testing.T) {
 		},
 		"another answer for another state": {script: editAnswer(replicatest.ForgeAnswer)},
 		"another result under the true digest": {
-			script: editAnswer(func(answer *wire.FrameAnswer) { answer.Results[len(answer.Results)-1] ^= 1 }), expected: hostapi.MemberCounters{ForgedCount: 1},
+			script:   editAnswer(func(answer *wire.FrameAnswer) { answer.Results[len(answer.Results)-1] ^= 1 }),
+			expected: hostapi.MemberCounters{ForgedCount: 1},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -78,7 +78,7 @@ func TestR6HintNeedsBinding(t *testing.T) {
 		return len(effects.Hints)
 	}
 	require.Equal(t, 1, countHints())
-	f.host.Subscribe(f.now, f.session, 1, testKey)
+	f.host.Subscribe(f.now, f.session, 1, testKey, 0)
 	f.links[0].Close()
 	f.runFor(completionTimeout)
 	require.False(t, f.links[0].isClosed)

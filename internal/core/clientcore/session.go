@@ -55,7 +55,12 @@ type Session struct {
 	urgentFlow     operationFlow
 	writeLane      *lane
 	hasLargeValues bool
-	subscriptions  map[uint32]string
+	subscriptions  map[uint32]subscription
+}
+
+type subscription struct {
+	keyOrPrefix  string
+	fromSequence uint64
 }
 
 // NewSession returns a session that proves its certificate on each connection at its first use.
@@ -242,14 +247,14 @@ func (s *Session) forgetConnection(member int) {
 }
 
 // Subscribe asks every replica, now and after each reconnect, for hints about a key or prefix (R6).
-func (h *Host) Subscribe(now time.Time, session *Session, id uint32, keyOrPrefix string) {
+func (h *Host) Subscribe(now time.Time, session *Session, id uint32, keyOrPrefix string, fromSequence uint64) {
 	if h.now = now; session.isClosed {
 		return
 	}
 	if session.subscriptions == nil {
-		session.subscriptions = map[uint32]string{}
+		session.subscriptions = map[uint32]subscription{}
 	}
-	session.subscriptions[id], h.subscribers[session.number] = keyOrPrefix, session
+	session.subscriptions[id], h.subscribers[session.number] = subscription{keyOrPrefix, fromSequence}, session
 	for member := range h.connected.All() {
 		if l := h.links[member]; session.proved.Has(member) {
 			h.sendSubscription(l, session, id)
@@ -261,7 +266,8 @@ func (h *Host) Subscribe(now time.Time, session *Session, id uint32, keyOrPrefix
 
 func (h *Host) sendSubscription(l *link, session *Session, id uint32) {
 	h.sendMessage(l, &wire.ClientMessage{Body: &wire.ClientMessage_Subscribe{Subscribe: &wire.Subscribe{
-		Subscription: id, Session: session.number, KeyOrPrefix: session.subscriptions[id],
+		Subscription: id, Session: session.number, KeyOrPrefix: session.subscriptions[id].keyOrPrefix,
+		FromSequence: session.subscriptions[id].fromSequence,
 	}}})
 }
 

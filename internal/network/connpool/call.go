@@ -25,7 +25,9 @@ var (
 )
 
 // askMember is driver.callMember, repeated after a temporary refusal.
-func (s *Session) askMember(ctx context.Context, member int, control *wire.RequestControl) (*wire.MemberMessage, error) {
+func (s *Session) askMember(
+	ctx context.Context, member int, control *wire.RequestControl,
+) (*wire.MemberMessage, error) {
 	for {
 		reply := s.pool.driver.callMember(ctx, s, member, control)
 		switch hostapi.GetRefusalReason(reply.err) {

@@ -112,4 +112,6 @@ type subscription struct {
 	session     *Session
 	id          uint32
 	keyOrPrefix string
+	// fromSequence is wire.Subscribe.FromSequence. A repair may repeat it, however old.
+	fromSequence uint64
 }

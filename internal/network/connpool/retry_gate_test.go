@@ -46,7 +46,8 @@ func TestRetriesFindAQuorumOfBuckets(t *testing.T) {
 				})
 			}
 			readers.Wait()
-			require.ErrorIs(t, gate.RunRequest(t.Context(), timeout, hostapi.ErrRateLimited, func() error { return hostapi.ErrRateLimited }), hostapi.ErrRateLimited)
+			refuse := func() error { return hostapi.ErrRateLimited }
+			require.ErrorIs(t, gate.RunRequest(t.Context(), timeout, hostapi.ErrRateLimited, refuse), hostapi.ErrRateLimited)
 		})
 	}
 }

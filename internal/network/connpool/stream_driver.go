@@ -196,7 +196,7 @@ func (d *streamDriver) subscribe(subscriptions []subscription) {
 
 func (d *streamDriver) startSubscriptions(now time.Time, subscriptions []subscription) {
 	for _, added := range subscriptions {
-		d.host.Subscribe(now, getStreamSession(added.session), added.id, added.keyOrPrefix)
+		d.host.Subscribe(now, getStreamSession(added.session), added.id, added.keyOrPrefix, added.fromSequence)
 	}
 }
 

@@ -92,7 +92,8 @@ func (d *streamDriver) serveGateway(ctx context.Context, dial *router.Dial) erro
 }
 
 func (d routerDriver) StartHandshake(handshake *router.Handshake) channel.Pipe {
-	pipe := gatewaynet.NewPipe(d.lifetime, handshakeTimeout, &net.UnixAddr{Name: handshake.Members.Members[handshake.Member].Name}, func(sent []byte) {
+	address := &net.UnixAddr{Name: handshake.Members.Members[handshake.Member].Name}
+	pipe := gatewaynet.NewPipe(d.lifetime, handshakeTimeout, address, func(sent []byte) {
 		now := d.lockHost()
 		defer d.unlockHost(now)
 		d.router.SendHandshake(now, handshake, sent)

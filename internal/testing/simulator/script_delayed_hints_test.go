@@ -28,7 +28,7 @@ func TestIdleHostLeavesGatewaysThatDelayOnlyHints(t *testing.T) {
 			watcher := s.clients[0]
 			var hinted quorum.MemberSet
 			watcher.onHints = func(received clientcore.Hints) { hinted.Add(received.Member) }
-			watcher.host.Subscribe(s.GetTime(), watcher.sessions[0], 1, buildGet(0).GetGet().Key)
+			watcher.host.Subscribe(s.GetTime(), watcher.sessions[0], 1, buildGet(0).GetGet().Key, 0)
 			s.flushClient(watcher)
 			require.NoError(t, s.RunFor(2*time.Second+time.Duration(index)*400*time.Millisecond))
 			require.Zero(t, watcher.router.GetStatistics().FailoverCount)

@@ -34,7 +34,7 @@ func startHintedWatch(s *Simulation, key int) *hintedWatch {
 		}
 		s.scheduleAfter(0, watch.readChanges)
 	}
-	watcher.host.Subscribe(s.GetTime(), watcher.sessions[0], 1, keyNames[key])
+	watcher.host.Subscribe(s.GetTime(), watcher.sessions[0], 1, keyNames[key], 0)
 	s.flushClient(watcher)
 	return watch
 }
