@@ -164,13 +164,12 @@ func (c *Conn) close() {
 // event loop. That owner calls Release at the connection's end, also after Run has ended. A timeout or an eviction
 // calls onClose, which must make the owner close the connection. It must not block, and may be called repeatedly.
 func (c *Conn) Retain(onClose func()) {
-	c.onClose.Store(&onClose)
-	if c.HandshakeContext.Err() != nil {
+	if c.onClose.CompareAndSwap(nil, &onClose) && c.HandshakeContext.Err() != nil {
 		onClose()
 	}
 }
 
-// Release closes and removes a retained connection. It may be repeated.
+// Release closes and removes a retained connection. It may be repeated, and may precede Retain.
 func (c *Conn) Release() {
 	ignoreClose := func() {}
 	c.onClose.Store(&ignoreClose)

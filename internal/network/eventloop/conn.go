@@ -128,7 +128,7 @@ func (c *Conn) GetQueuedBytes() int {
 // GetQueuedBulkBytes returns the size of what waits of the messages of SendBulk.
 func (c *Conn) GetQueuedBulkBytes() int { return c.base.GetQueuedBulkBytes() }
 
-// GetIncompleteBytes returns how many bytes of incomplete messages have arrived, except on stripes.
+// GetIncompleteBytes returns the memory that a plain connection holds for incomplete messages.
 func (c *Conn) GetIncompleteBytes() int { return c.base.GetIncompleteBytes() }
 
 // CallWhenDrained makes the loop call function once, in a later turn, after the two queues together have had at most

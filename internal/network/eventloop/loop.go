@@ -71,6 +71,7 @@ type Loop struct {
 	isStopping bool
 
 	turnCount, tickCount atomic.Uint64
+	busyDuration         atomic.Int64
 
 	mutex  sync.Mutex
 	posted workList[func()]
@@ -82,6 +83,8 @@ type Loop struct {
 type Statistics struct {
 	// TurnCount counts the turns, and TickCount those that have waited for a tick.
 	TurnCount, TickCount uint64
+	// BusyDuration is the total time of the turns.
+	BusyDuration time.Duration
 }
 
 // New returns a loop. The caller must call Run, which releases the loop's descriptors.
@@ -146,7 +149,9 @@ func (l *Loop) GetTime() time.Time { return l.now }
 
 // GetStatistics returns the totals since New.
 func (l *Loop) GetStatistics() Statistics {
-	return Statistics{TurnCount: l.turnCount.Load(), TickCount: l.tickCount.Load()}
+	return Statistics{
+		TurnCount: l.turnCount.Load(), TickCount: l.tickCount.Load(), BusyDuration: time.Duration(l.busyDuration.Load()),
+	}
 }
 
 // runTurn returns the handler's deadline.
@@ -161,6 +166,7 @@ func (l *Loop) runTurn(startTime time.Time, handler Handler) time.Time {
 	l.now = time.Now()
 	deadline := handler.EndTurn(l.now)
 	l.writeList.take().visit((*Conn).writeOutput)
+	l.busyDuration.Add(int64(time.Since(startTime)))
 	return deadline
 }
 

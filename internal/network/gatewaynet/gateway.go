@@ -2,58 +2,39 @@ package gatewaynet
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/gateway"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// maxStartDelay is how long the first hosts wait for the first dial of each member.
-const maxStartDelay = 500 * time.Millisecond
-
-// GatewayConfig describes a Gateway. Its functions must be safe for concurrent use.
-type GatewayConfig struct {
-	ClusterID  wire.Digest
-	OwnMember  int
-	GetMembers func() *membership.MemberList
-	// GetCredential returns a certificate of a gateway or of a replica's channel key.
-	GetCredential func() membership.Credential
-	// Addresses overrides the member list's client addresses, by company name.
-	Addresses map[string]string
-	// OnMembersChange, if set, takes each later list that f+1 voters state (R7). GetMembers must return it from then on.
-	OnMembersChange func(*membership.MemberList) error
-	Logger          *slog.Logger
-	// WrapSink, if set, replaces the sending half of every connection.
-	WrapSink func(gateway.Sink) gateway.Sink
-}
 
 // Gateway runs a gateway.Switch.
 type Gateway struct {
-	config GatewayConfig
-	core   *gateway.Switch
-	// isStarted is closed once the first dial of each member has ended, or after maxStartDelay.
+	config   gatewaylink.Config
+	wrapSink func(gateway.Sink) gateway.Sink
+	core     *gateway.Switch
+	follower gatewaylink.Follower
+	// isStarted is closed once the gateway has had time to dial its links.
 	isStarted chan struct{}
 	// isStopped is closed when the context of Run ends.
 	isStopped chan struct{}
-
-	statementMutex sync.Mutex
-	statements     [wire.MaxMemberCount]quorum.MemberListStatement
 }
 
-// NewGateway returns a Gateway that serves hosts once it runs.
-func NewGateway(config GatewayConfig) *Gateway {
-	if config.WrapSink == nil {
-		config.WrapSink = func(sink gateway.Sink) gateway.Sink { return sink }
+// NewGateway returns a Gateway that serves hosts once it runs. wrapSink, if not nil, replaces the sending half of every
+// connection.
+func NewGateway(config gatewaylink.Config, wrapSink func(gateway.Sink) gateway.Sink) *Gateway {
+	if wrapSink == nil {
+		wrapSink = func(sink gateway.Sink) gateway.Sink { return sink }
 	}
-	core := gateway.NewSwitch(config.OwnMember, func() gateway.Members { return config.GetMembers() })
-	return &Gateway{config: config, isStarted: make(chan struct{}), isStopped: make(chan struct{}), core: core}
+	return &Gateway{
+		config: config, wrapSink: wrapSink, follower: gatewaylink.Follower{Config: &config},
+		core:      gateway.NewSwitch(config.OwnMember, func() gateway.Members { return config.GetMembers() }),
+		isStarted: make(chan struct{}), isStopped: make(chan struct{}),
+	}
 }
 
 // GetStatistics returns the current figures.
@@ -61,20 +42,10 @@ func (g *Gateway) GetStatistics() gateway.Statistics { return g.core.GetStatisti
 
 // Run keeps a link to each member until ctx ends. It is called once.
 func (g *Gateway) Run(ctx context.Context) {
-	var links, firstDials sync.WaitGroup
+	var links sync.WaitGroup
 	defer links.Wait()
 	defer close(g.isStopped)
-	linkCount := g.config.GetMembers().GetMemberCount()
-	firstDials.Add(linkCount)
-	for member := range linkCount {
-		links.Go(func() { g.maintainLink(ctx, member, sync.OnceFunc(firstDials.Done)) })
-	}
-	markStarted := sync.OnceFunc(func() { close(g.isStarted) })
-	defer time.AfterFunc(maxStartDelay, markStarted).Stop()
-	links.Go(func() {
-		firstDials.Wait()
-		markStarted()
-	})
+	links.Go(func() { g.config.MaintainLinks(ctx, g.serveLink, func() { close(g.isStarted) }) })
 	ticker := time.NewTicker(gateway.TickInterval)
 	defer ticker.Stop()
 	for effects := (&gateway.Effects{}); ; effects.Flush() {
@@ -84,10 +55,6 @@ func (g *Gateway) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for ; linkCount < g.config.GetMembers().GetMemberCount(); linkCount++ {
-			member := linkCount
-			links.Go(func() { g.maintainLink(ctx, member, func() {}) })
-		}
 	}
 }
 
@@ -96,7 +63,7 @@ func (g *Gateway) ServeHost(conn *transport.Conn, accepted *acceptor.Conn) {
 	<-g.isStarted
 	conn.SetOptions(HostOptions)
 	packets, effects := NewHostConn(conn), &gateway.Effects{}
-	host := g.core.AddHost(g.config.WrapSink(packets), accepted.EndAuthentication, effects)
+	host := g.core.AddHost(g.wrapSink(packets), accepted.EndAuthentication, effects)
 	host.OnAnswered = accepted.MarkServed
 	effects.Flush()
 	err := packets.ReceiveBatches(func(batch []channel.Packet) error { return g.forwardBatch(host, batch, effects) })

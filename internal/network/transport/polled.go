@@ -132,10 +132,10 @@ func (p *PolledConn) GetQueuedBytes() int {
 // GetQueuedBulkBytes returns the size of the waiting bulk fragments.
 func (p *PolledConn) GetQueuedBulkBytes() int { return p.queue.queue.bulkBytes }
 
-// GetIncompleteBytes returns how many bytes of incomplete messages have arrived.
+// GetIncompleteBytes returns the memory of incomplete messages, which includes a buffer that is not released.
 func (p *PolledConn) GetIncompleteBytes() int {
 	reader := &p.conn.reader
-	return len(reader.message) + len(reader.bulk) + reader.bulkPartBytes
+	return cap(reader.message) + cap(reader.bulk) + reader.bulkPartBytes
 }
 
 // WriteChunk encrypts at most 256 KiB of the queue, unless earlier ciphertext waits, and writes once. It returns the

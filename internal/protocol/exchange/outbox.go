@@ -6,8 +6,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Sink is the sending half of a connection or link, which is reliable. No method blocks, retains its argument or calls
-// the core that uses it. A sink whose queue overflows closes its connection.
+// Sink is the sending half of a connection or link, which is reliable. No method blocks or calls the core that uses
+// it, and only SendBulk retains its argument. A sink whose queue overflows closes its connection.
 type Sink interface {
 	// Send queues a message behind the earlier ones of Send.
 	Send(message []byte)

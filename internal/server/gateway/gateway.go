@@ -1,5 +1,5 @@
 // Package gateway is the process of `heptad gateway`: its files, its listener and its monitoring.
-// Package gatewaynet copies the packets.
+// Package gatewaynet or gatewayloop serves the hosts.
 package gateway
 
 import (
@@ -16,11 +16,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 	"github.com/rivenmoor/heptad/internal/server/reload"
 )
@@ -35,7 +39,7 @@ const (
 type server struct {
 	files     *fileSet
 	logger    *slog.Logger
-	network   *gatewaynet.Gateway
+	network   requestPath
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
 	hosts     *acceptor.Acceptor
@@ -45,13 +49,28 @@ type server struct {
 	handshakeDurations                   prometheus.Histogram
 }
 
-// RunWith serves with gatewaynet.GatewayConfig.WrapSink until ctx ends, and then returns nil.
-func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrapSink func(channel.Sink) channel.Sink) error {
+// requestPath is the part of a gateway that buildinfo.UsesExchange selects.
+type requestPath interface {
+	Run(ctx context.Context)
+	// serveHost takes over conn. It may return before that has ended, if it retains accepted.
+	serveHost(conn *transport.Conn, accepted *acceptor.Conn)
+	getLinkedMembers() quorum.MemberSet
+	collectMetrics(metrics metricWriter)
+}
+
+// SinkWrappers replace the sending half of every connection, on each request path. Either may be nil.
+type SinkWrappers struct {
+	WrapPacketSink func(channel.Sink) channel.Sink
+	WrapItemSink   func(exchange.Sink) exchange.Sink
+}
+
+// RunWith serves with wrappers until ctx ends, and then returns nil.
+func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrappers SinkWrappers) error {
 	files, err := loadFileSet(settings, logger)
 	if err != nil {
 		return err
 	}
-	return serveFiles(ctx, files, wrapSink)
+	return serveFiles(ctx, files, wrappers)
 }
 
 // Prepare is a reload.PrepareFunc. Its result keeps the last valid content of the trust and credential files.
@@ -60,17 +79,25 @@ func Prepare(settings *config.Gateway, logger *slog.Logger) (reload.RunFunc, err
 	if err != nil {
 		return nil, err
 	}
-	return func(ctx context.Context) error { return serveFiles(ctx, files, nil) }, nil
+	return func(ctx context.Context) error { return serveFiles(ctx, files, SinkWrappers{}) }, nil
 }
 
-func serveFiles(ctx context.Context, files *fileSet, wrapSink func(channel.Sink) channel.Sink) error {
+func newRequestPath(files *fileSet, wrappers SinkWrappers) (requestPath, error) {
+	links := gatewaylink.Config{
+		ClusterID: files.clusterID, OwnMember: files.member, GetMembers: files.members.Load,
+		GetCredential: files.getCredential, OnMembersChange: files.saveMembers, Addresses: files.settings.DialAddresses,
+		Logger: files.logger,
+	}
+	if buildinfo.UsesExchange {
+		return newExchangePath(links, wrappers.WrapItemSink)
+	}
+	return packetPath{gatewaynet.NewGateway(links, wrappers.WrapPacketSink)}, nil
+}
+
+func serveFiles(ctx context.Context, files *fileSet, wrappers SinkWrappers) error {
 	settings, logger := files.settings, files.logger
 	s := &server{
 		files: files, logger: logger, handshakeDurations: newHandshakeDurations(),
-		network: gatewaynet.NewGateway(gatewaynet.GatewayConfig{
-			ClusterID: files.clusterID, OwnMember: files.member, GetMembers: files.members.Load, GetCredential: files.getCredential,
-			OnMembersChange: files.saveMembers, Addresses: settings.DialAddresses, Logger: logger, WrapSink: wrapSink,
-		}),
 		tlsConfig:      transport.NewServerConfig(transport.GatewayProtocol, files.getCertificate),
 		limiter:        transport.NewHandshakeLimiter(runtime.GOMAXPROCS(0) / 2),
 		warningLimiter: rate.Sometimes{Interval: 10 * time.Second},
@@ -85,6 +112,14 @@ func serveFiles(ctx context.Context, files *fileSet, wrapSink func(channel.Sink)
 		Listener: listener, MaxUnauthenticated: maxUnauthenticatedHosts, MaxOpen: max(fileLimit/2, fileLimit-reservedFileCount),
 		Timeout: hostAuthenticationTimeout, LogWarning: s.logWarning,
 	}
+	if s.network, err = newRequestPath(files, wrappers); err != nil {
+		return err
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	workers.Go(func() { s.network.Run(ctx) })
 	stopMonitoring, err := monitoring.Start(settings.Monitoring, s.buildMonitoredProcess(), logger)
 	if err != nil {
 		return err
@@ -92,19 +127,14 @@ func serveFiles(ctx context.Context, files *fileSet, wrapSink func(channel.Sink)
 	defer stopMonitoring()
 	logger.Info("gateway is listening", "company", settings.Company, "address", listener.Addr().String(),
 		"cluster_id", files.clusterID.String())
-
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	workers.Go(func() { s.network.Run(ctx) })
 	workers.Go(func() { s.hosts.Run(ctx, s.serveHost) })
 	return files.pollFiles(ctx)
 }
 
 func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
 	startTime := time.Now()
-	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, accepted.AddAdmission(gatewaynet.HostOptions))
+	options := accepted.AddAdmission(transport.Options{}) // The request path sets the limits.
+	conn, err := transport.Accept(accepted.HandshakeContext, accepted.TCP, s.tlsConfig, s.limiter, options)
 	if err != nil {
 		s.failedHandshakeCount.Add(1)
 		s.logger.Debug("a host's handshake failed", "error", err)
@@ -113,7 +143,7 @@ func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
 	defer conn.Close()
 	s.handshakeCount.Add(1)
 	s.handshakeDurations.Observe(time.Since(startTime).Seconds())
-	s.network.ServeHost(conn, accepted)
+	s.network.serveHost(conn, accepted)
 }
 
 func (s *server) logWarning(message string, attributes ...any) {

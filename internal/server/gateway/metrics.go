@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/rivenmoor/heptad/internal/core/gateway"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 )
 
@@ -15,18 +14,24 @@ const metricPrefix = "heptad_gateway_"
 var memberLinkedDescription = prometheus.NewDesc(
 	metricPrefix+"member_linked", "1 if the gateway has a link to this voter.", []string{"member"}, nil)
 
-var quorumWaitDescription = prometheus.NewDesc(metricPrefix+"quorum_wait_seconds",
-	"Time from the first reply to a request until the reply that completes its quorum.", nil, nil)
+const (
+	quorumWaitName = metricPrefix + "quorum_wait_seconds"
+	quorumWaitHelp = "Time from the first reply to a request until the reply that completes its quorum."
+)
 
-func convertQuorumWaits(waits gateway.WaitHistogram) prometheus.Metric {
-	buckets, totalCount := map[float64]uint64{}, uint64(0)
-	for index, count := range waits.Counts {
-		totalCount += count
-		if index < len(waits.Counts)-1 {
-			buckets[(gateway.FirstWaitBound << index).Seconds()] = totalCount
-		}
-	}
-	return prometheus.MustNewConstHistogram(quorumWaitDescription, totalCount, float64(waits.SumUs)/1e6, buckets)
+// metricWriter emits the metrics of one scrape that have no labels. Their names get metricPrefix.
+type metricWriter chan<- prometheus.Metric
+
+func (w metricWriter) emitMetric(kind prometheus.ValueType, name, help string, value float64) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), kind, value)
+}
+
+func (w metricWriter) emitGauge(name, help string, value int64) {
+	w.emitMetric(prometheus.GaugeValue, name, help, float64(value))
+}
+
+func (w metricWriter) emitCounter(name, help string, value uint64) {
+	w.emitMetric(prometheus.CounterValue, name, help, float64(value))
 }
 
 func newHandshakeDurations() prometheus.Histogram {
@@ -46,7 +51,7 @@ func (s *server) buildMonitoredProcess() monitoring.Process {
 
 // checkReadiness requires links to a quorum of voters.
 func (s *server) checkReadiness(context.Context) error {
-	members, linked := s.files.members.Load(), s.network.GetStatistics().LinkedMembers
+	members, linked := s.files.members.Load(), s.network.getLinkedMembers()
 	var unlinkedNames []string
 	for _, voter := range members.GetVoters() {
 		if !linked.Has(voter) {
@@ -60,26 +65,20 @@ func (s *server) checkReadiness(context.Context) error {
 }
 
 func (s *server) collectMetrics(metrics chan<- prometheus.Metric) {
-	statistics, members := s.network.GetStatistics(), s.files.members.Load()
-	emitMetric := func(kind prometheus.ValueType, name, help string, value float64) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), kind, value)
-	}
-	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
-	emitMetric(gauge, "hosts", "Connected hosts.", float64(statistics.HostCount))
-	emitMetric(gauge, "waiting_hosts", "New hosts that wait for admission.", float64(s.hosts.CountQueued()))
-	emitMetric(gauge, "routes", "Channels between a host and a replica that use this gateway.", float64(statistics.RouteCount))
-	emitMetric(gauge, "member_list_version", "Version of the member list in use.", float64(members.Version))
-	emitMetric(gauge, "certificate_expiry_timestamp_seconds", "When the credential expires.", float64(s.files.identity.Load().notAfter.Unix()))
-	emitMetric(counter, "request_packets_total", "Packets from hosts to replicas.", float64(statistics.RequestPacketCount))
-	emitMetric(counter, "reply_packets_total", "Packets from replicas to hosts.", float64(statistics.ReplyPacketCount))
-	emitMetric(counter, "handshakes_total", "Completed TLS handshakes with hosts.", float64(s.handshakeCount.Load()))
-	emitMetric(counter, "failed_handshakes_total", "Failed TLS handshakes with hosts.", float64(s.failedHandshakeCount.Load()))
-	metrics <- convertQuorumWaits(statistics.QuorumWaits)
+	writer, members, linked := metricWriter(metrics), s.files.members.Load(), s.network.getLinkedMembers()
+	s.network.collectMetrics(writer)
+	writer.emitGauge("waiting_hosts", "New hosts that wait for admission.", int64(s.hosts.CountQueued()))
+	writer.emitGauge("member_list_version", "Version of the member list in use.", int64(members.Version))
+	writer.emitGauge("certificate_expiry_timestamp_seconds", "When the credential expires.",
+		s.files.identity.Load().notAfter.Unix())
+	writer.emitCounter("handshakes_total", "Completed TLS handshakes with hosts.", s.handshakeCount.Load())
+	writer.emitCounter("failed_handshakes_total", "Failed TLS handshakes with hosts.", s.failedHandshakeCount.Load())
 	for _, voter := range members.GetVoters() {
 		value := 0.0
-		if statistics.LinkedMembers.Has(voter) {
+		if linked.Has(voter) {
 			value = 1
 		}
-		metrics <- prometheus.MustNewConstMetric(memberLinkedDescription, gauge, value, members.Members[voter].Name)
+		metrics <- prometheus.MustNewConstMetric(
+			memberLinkedDescription, prometheus.GaugeValue, value, members.Members[voter].Name)
 	}
 }

@@ -3,15 +3,12 @@ package replica
 import (
 	"context"
 	"crypto/tls"
-	"maps"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
-	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
 
 const (
@@ -33,8 +30,7 @@ type clientServer struct {
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
 	links     *linkServer
-	// getGateway starts the embedded gateway for its first host.
-	getGateway func() *gatewaynet.Gateway
+	gateway   *embeddedGateway
 }
 
 func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
@@ -48,18 +44,8 @@ func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 	server.links = r.newLinkServer(ctx, server.limiter)
 	defer server.links.handshakes.Wait()
 	workers.Go(server.links.run)
-	server.getGateway = sync.OnceValue(func() *gatewaynet.Gateway {
-		addresses := map[string]string{}
-		maps.Copy(addresses, r.gatewayDialAddresses)
-		addresses[r.members.getName(r.self)] = listener.Addr().String()
-		embedded := gatewaynet.NewGateway(gatewaynet.GatewayConfig{
-			ClusterID: r.genesis.ClusterID, OwnMember: r.self, GetMembers: r.members.Load, Logger: r.monitor.logger,
-			GetCredential: func() membership.Credential { return r.credentials.Load().Channel },
-			Addresses:     addresses,
-		})
-		workers.Go(func() { embedded.Run(ctx) })
-		return embedded
-	})
+	server.gateway = &embeddedGateway{replica: r, ctx: ctx, listenAddress: listener.Addr().String()}
+	defer server.gateway.workers.Wait()
 	connections := &acceptor.Acceptor{
 		Listener: listener, MaxUnauthenticated: maxUnauthenticatedClients, MaxOpen: computeConnectionLimit(r.fileLimit),
 		Timeout: clientAuthenticationTimeout, LogWarning: r.monitor.logWarning,
@@ -80,7 +66,5 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.C
 		s.links.serveLink(conn, accepted.EndLinkAuthentication)
 		return
 	}
-	s.monitor.clientConnectionCount.Add(1)
-	defer s.monitor.clientConnectionCount.Add(-1)
-	s.getGateway().ServeHost(conn, accepted)
+	s.gateway.serveHost(conn, accepted)
 }

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+	"maps"
+	"sync"
+
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
+	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
+	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
+	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+)
+
+// embeddedGateway serves the hosts that connect to the replica. It starts for the first one, and reaches its own
+// replica by an ordinary link.
+type embeddedGateway struct {
+	*replica
+	ctx           context.Context
+	listenAddress string
+	workers       sync.WaitGroup
+
+	mutex sync.Mutex
+	// serveFunc is nil until the gateway runs. It calls onClose at the connection's end, which may follow its return.
+	serveFunc func(conn *transport.Conn, accepted *acceptor.Conn, onClose func())
+}
+
+// serveHost takes over a connection with transport.GatewayProtocol.
+func (g *embeddedGateway) serveHost(conn *transport.Conn, accepted *acceptor.Conn) {
+	if err := g.startOnce(); err != nil {
+		g.monitor.logWarning("cannot start the embedded gateway", "error", err)
+		return
+	}
+	g.monitor.clientConnectionCount.Add(1)
+	g.serveFunc(conn, accepted, func() { g.monitor.clientConnectionCount.Add(-1) })
+}
+
+// startOnce starts the gateway unless it runs. The next call repeats a failed start.
+func (g *embeddedGateway) startOnce() error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.serveFunc != nil {
+		return nil
+	}
+	links := gatewaylink.Config{
+		ClusterID: g.genesis.ClusterID, OwnMember: g.self, GetMembers: g.members.Load, Logger: g.monitor.logger,
+		GetCredential: func() membership.Credential { return g.credentials.Load().Channel },
+		Addresses:     map[string]string{},
+	}
+	maps.Copy(links.Addresses, g.gatewayDialAddresses)
+	links.Addresses[g.members.getName(g.self)] = g.listenAddress
+	if buildinfo.UsesExchange {
+		gateway, err := gatewayloop.New(gatewayloop.Config{Config: links, CoreCount: getCoreCount() / 2})
+		if err == nil {
+			g.workers.Go(func() { gateway.Run(g.ctx) })
+			g.serveFunc = gateway.AdoptHost
+		}
+		return err
+	}
+	gateway := gatewaynet.NewGateway(links, nil)
+	g.workers.Go(func() { gateway.Run(g.ctx) })
+	g.serveFunc = func(conn *transport.Conn, accepted *acceptor.Conn, onClose func()) {
+		defer onClose()
+		gateway.ServeHost(conn, accepted)
+	}
+	return nil
+}
