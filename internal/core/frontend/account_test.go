@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -19,7 +21,7 @@ func (f *fixture) leakConnections(key pkitest.Key, attemptCount int) (accepted [
 	for range attemptCount {
 		client := f.acceptClient()
 		if err := client.connection.joinAccount(key.Identity); err != nil {
-			require.ErrorIs(f.t, err, ErrOverloaded)
+			require.ErrorIs(f.t, err, service.ErrOverloaded)
 		} else {
 			accepted = append(accepted, client)
 		}
@@ -60,17 +62,17 @@ func TestAllWorkloadsOfCompanyLeaveConnectionsForOperatorsAndOtherCompanies(t *t
 	for _, client := range clients {
 		client.closeConnection()
 	}
-	accounts := &f.server.accounts
-	require.Empty(t, accounts.accounts)
+	accountCount, channelCount := f.server.accounts.GetCounts()
+	require.Zero(t, accountCount)
 	require.Empty(t, f.server.ListConnections())
-	require.Zero(t, accounts.pool.sharedCount+accounts.pool.reservedCounts[0]+accounts.pool.reservedCounts[1])
+	require.Zero(t, channelCount)
 }
 
 func TestSessionQuotaIsEnforcedAndReleased(t *testing.T) {
 	f := newFixture(t)
 	key := f.issueWorkload(0, "app")
 	client := f.connectClient(key)
-	client.connection.account.sessions.Limit = 2
+	client.connection.account.Sessions.Limit = 2
 	for range 3 {
 		require.Equal(t, reasonNone, client.openSession(2, key), "a replaced session must free its quota")
 	}
@@ -78,14 +80,14 @@ func TestSessionQuotaIsEnforcedAndReleased(t *testing.T) {
 	client.sendMessage(&wire.ClientMessage{Body: &wire.ClientMessage_CloseSession{CloseSession: 2}})
 	require.Equal(t, reasonNone, client.openSession(3, key))
 	client.closeConnection()
-	require.Zero(t, f.server.accounts.companies[0].workloads.sessions.used.Load())
+	require.Zero(t, f.server.accounts.Companies[0].Workloads.Sessions.GetUsed())
 	require.Zero(t, f.server.Counters.SessionCount.Load())
 }
 
 func TestExhaustedQuotasOfWorkloadsLeaveThoseOfOperators(t *testing.T) {
 	f := newFixture(t)
-	client, workloads := f.connectClient(f.enrollReader("app")), &f.server.accounts.companies[0].workloads
-	workloads.sessions.Limit, workloads.pendingBytes.Limit, workloads.waitingWriteCost.Limit = 0, 0, 0
+	client, workloads := f.connectClient(f.enrollReader("app")), f.server.accounts.Companies[0].Workloads
+	workloads.Sessions.Limit, workloads.PendingBytes.Limit, workloads.WaitingWriteCost.Limit = 0, 0, 0
 	client.sendMessage(wrapFrame(client.buildFrame(buildGet())))
 	client.requireRefusal(reasonOverloaded)
 	operator := f.connectClient(f.Companies[0].Operator)
@@ -95,8 +97,8 @@ func TestExhaustedQuotasOfWorkloadsLeaveThoseOfOperators(t *testing.T) {
 }
 
 func TestQuotaThatItsParentRefusesTakesNothing(t *testing.T) {
-	parent := &Quota{Limit: 3}
-	first, second := &Quota{Limit: 2, Parent: parent}, &Quota{Limit: 2, Parent: parent}
+	parent := &accounting.Quota{Limit: 3}
+	first, second := &accounting.Quota{Limit: 2, Parent: parent}, &accounting.Quota{Limit: 2, Parent: parent}
 	require.False(t, first.Acquire(3))
 	require.True(t, first.Acquire(2))
 	require.False(t, second.Acquire(2))
@@ -108,7 +110,7 @@ func TestRateOfWorkloadsLimitsNeitherOperatorsNorOtherCompanies(t *testing.T) {
 	f := newFixture(t)
 	key := f.enrollReader("app")
 	client := f.connectClient(key)
-	f.server.rates.companies[0].workloads.setRate(3)
+	f.server.rates.Companies[0].Workloads.SetRate(3)
 	client.sendMessage(wrapWrite(f.signRequest(key, buildPut([]byte(testValue)))))
 	answer := client.exchangeFrame(client.buildFrame(slices.Repeat([]*wire.Read{buildGet()}, 3)...))
 	require.Equal(t, []wire.RefusalReason{reasonNone, reasonNone, reasonRateLimited}, listRefusals(answer))
@@ -130,7 +132,7 @@ func TestOperatorRevokesWhileRateIsExhausted(t *testing.T) {
 	operator := f.Companies[0].Operator
 	client, exhausted := f.connectClient(operator), rate.NewLimiter(1, 1)
 	require.True(t, exhausted.AllowN(f.now, 1))
-	f.server.rates.companies[0].operators.prompt.Store(exhausted)
+	f.server.rates.Companies[0].Operators.Prompt.Store(exhausted)
 	client.sendMessage(wrapWrite(f.signRequest(operator, buildPut([]byte(testValue)))))
 	client.requireRefusal(reasonRateLimited)
 	revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: "spiffe://org1.example/stolen"}}
@@ -146,7 +148,7 @@ func TestOnlySmallRevocationOfOperatorIsExemptFromRate(t *testing.T) {
 	}
 	client, exhausted := f.connectClient(operator), rate.NewLimiter(1, 1)
 	require.True(t, exhausted.AllowN(f.now, 1))
-	f.server.rates.companies[0].operators.prompt.Store(exhausted)
+	f.server.rates.Companies[0].Operators.Prompt.Store(exhausted)
 	var exemptNames []string
 	for name, request := range map[string]*operation.Request{
 		"large":    f.signRequest(operator, buildRevoke(string(make([]byte, 1<<20)))),

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -49,14 +51,16 @@ func (c *Connection) bindIfServing(effects *Effects) {
 }
 
 // QueueHints queues hints behind the binding that they need (R6). A replica that does not serve drops them.
-func (c *Connection) QueueHints(hints *wire.Hints, effects *Effects) {
+func (c *Connection) QueueHints(hints *wire.Hints, turn watching.Effects) {
+	effects := turn.(*Effects)
 	if c.queueBoundReply(nil, nil, effects) == nil {
 		c.QueueMessage(&wire.ReplicaMessage{Body: &wire.ReplicaMessage_Hints{Hints: hints}}, effects)
 	}
 }
 
 // QueueWatchStatus sets the epoch of status and queues it, or a refusal if the replica does not serve (R6).
-func (c *Connection) QueueWatchStatus(requestID uint64, status *wire.WatchStatus, effects *Effects) {
+func (c *Connection) QueueWatchStatus(requestID uint64, status *wire.WatchStatus, turn watching.Effects) {
+	effects := turn.(*Effects)
 	serving, err := c.server.node.GetServingState(), node.ErrNotServing
 	if status.EpochDigest = serving.Epoch.Digest[:]; serving.IsMemberListConfirmed {
 		err = c.queueBoundReply(serving.Epoch, &wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_WatchStatus{WatchStatus: status}}, effects)
@@ -67,14 +71,16 @@ func (c *Connection) QueueWatchStatus(requestID uint64, status *wire.WatchStatus
 }
 
 // AnnounceBinding binds the connection with keys that the replica is about to use (K4).
-func (c *Connection) AnnounceBinding(credentials *Credentials, key *node.SigningKey, effects *Effects) {
+func (c *Connection) AnnounceBinding(credentials *service.Credentials, key *node.SigningKey, effects *Effects) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.queueBinding(credentials, key, true, effects)
 }
 
 // queueBinding does nothing if the client already holds a binding with these keys. It requires c.mutex.
-func (c *Connection) queueBinding(credentials *Credentials, key *node.SigningKey, isNext bool, effects *Effects) {
+func (c *Connection) queueBinding(
+	credentials *service.Credentials, key *node.SigningKey, isNext bool, effects *Effects,
+) {
 	chains := bindingChains{channel: credentials.Channel.Chain, signing: key.Chain}
 	if slices.Contains(c.sentBindings[:], chains) {
 		return
@@ -96,8 +102,8 @@ func (s *Server) announceMemberList() {
 	if stepCount := len(s.node.GetServingState().MemberListSteps); stepCount != s.announcedStepCount {
 		s.announcedStepCount = stepCount
 		for _, c := range sortConnections(s.ListConnections()) {
-			c.SubmitJob(func(effects *Effects) bool {
-				c.queueMemberListUpdates(s.node.GetServingState(), effects)
+			c.SubmitJob(func(effects watching.Effects) bool {
+				c.queueMemberListUpdates(s.node.GetServingState(), effects.(*Effects))
 				return false
 			})
 		}

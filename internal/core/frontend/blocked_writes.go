@@ -5,6 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
+	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/core/submission"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
 )
@@ -30,7 +33,7 @@ func (t *writeTracker) isStalled(now time.Time) bool {
 // canBlockWithoutPause requires the mutex of writeTracker.
 func (a *account) canBlockWithoutPause() bool {
 	quota := &a.blockedWriteBytes
-	return len(a.blockedWrites) <= maxUnpausedBlockedCount && quota.used.Load() <= quota.Limit/4
+	return len(a.blockedWrites) <= maxUnpausedBlockedCount && quota.GetUsed() <= quota.Limit/4
 }
 
 // computeBlockingWeight spares a connection that other sessions depend on, as long as its account has plenty of space
@@ -46,17 +49,17 @@ func (c *Connection) computeBlockingWeight() int32 {
 
 // acquireQuota requires t.mutex. It blocks the waiter if it returns false and no error.
 func (t *writeTracker) acquireQuota(waiter *writeWaiter, request *operation.Request, now time.Time) (isAcquired bool, err error) {
-	owner, cost := waiter.connection.account, computeWaitingCost(request)
-	if len(owner.blockedWrites) == 0 && owner.waitingWriteCost.Acquire(cost) {
+	owner, cost := waiter.connection.account, submission.ComputeWaitingCost(request)
+	if len(owner.blockedWrites) == 0 && owner.WaitingWriteCost.Acquire(cost) {
 		waiter.heldCost = cost
 		return true, nil
 	}
 	isStalled := t.isStalled(now)
 	if isStalled && !owner.canBlockWithoutPause() {
-		return false, errNotQueued
+		return false, service.ErrNotQueued
 	}
 	if !owner.blockedWriteBytes.Acquire(len(request.Encoded)) {
-		return false, errTooManyPending
+		return false, service.ErrTooManyPending
 	}
 	if len(owner.blockedWrites) == 0 {
 		t.blockedAccounts = append(t.blockedAccounts, owner)
@@ -90,10 +93,6 @@ func (s *Server) resumeStalledConnections(now time.Time) {
 	}
 }
 
-func computeWaitingCost(request *operation.Request) int {
-	return request.ComputeCost() + pendingOverheadBytes
-}
-
 // unblockWrites hands out the free quota, to the accounts in turn and to each one's writes in order of arrival.
 func (s *Server) unblockWrites() {
 	t := &s.writes
@@ -114,7 +113,7 @@ func (s *Server) unblockWrites() {
 	}
 	t.mutex.Unlock()
 	for _, job := range jobs {
-		s.scheduler.submitJob(job, job.waiter.connection.account.getFlow(newWrites), nil)
+		s.submitJob(job, job.waiter.connection.account.GetFlow(scheduling.NewWrites), nil)
 	}
 }
 
@@ -127,7 +126,7 @@ func (t *writeTracker) unblockOldestWrite(owner *account) *unblockedWriteJob {
 			continue
 		}
 		job := &unblockedWriteJob{waiter: waiters[index]}
-		if job.waiter.heldCost = job.waiter.blockedCost; !owner.waitingWriteCost.Acquire(job.waiter.heldCost) {
+		if job.waiter.heldCost = job.waiter.blockedCost; !owner.WaitingWriteCost.Acquire(job.waiter.heldCost) {
 			return nil
 		}
 		owner.blockedWriteBytes.Release(len(job.waiter.blockedRequest.Encoded))

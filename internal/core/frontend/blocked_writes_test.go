@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/submission"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -26,8 +28,8 @@ func (f *fixture) sendWrite(signer pkitest.Key) sentWrite {
 // fillWriteQuota returns a submitted write that leaves no space for another one in its company's quota.
 func (f *fixture) fillWriteQuota(signer pkitest.Key) sentWrite {
 	sent := f.sendWrite(signer)
-	quota := sent.connection.account.waitingWriteCost.Parent
-	quota.Limit = quota.used.Load() * 3 / 2
+	quota := sent.connection.account.WaitingWriteCost.Parent
+	quota.Limit = quota.GetUsed() * 3 / 2
 	return sent
 }
 
@@ -59,7 +61,7 @@ func TestBlockedWriteResumesItsConnectionHoweverItEnds(t *testing.T) {
 			first.executeAndRequireReply()
 		},
 		"expired": func(_, blocked sentWrite) {
-			blocked.advanceTime(writeWaitTimeout + writeSweepInterval)
+			blocked.advanceTime(submission.WaitTimeout + submission.SweepInterval)
 			blocked.requireRefusal(reasonTimeout)
 		},
 		"revoked": func(first, blocked sentWrite) {
@@ -99,7 +101,7 @@ func TestStalledReplicaPausesNoConnection(t *testing.T) {
 	require.False(t, late.connection.IsBlocked())
 
 	blockedBytes := &late.connection.account.blockedWriteBytes
-	blockedBytes.Limit = 2 * blockedBytes.used.Load()
+	blockedBytes.Limit = 2 * blockedBytes.GetUsed()
 	f.sendWrite(key).requireRefusal(reasonOverloaded)
 	for _, write := range []sentWrite{first, early, late} {
 		write.executeAndRequireReply()
@@ -110,7 +112,7 @@ func TestStalledReplicaPausesNoConnection(t *testing.T) {
 func TestWriteBeyondPendingBytesBlocksItsConnection(t *testing.T) {
 	f := newFixture(t)
 	client := f.connectClient(f.Companies[0].Operator)
-	client.connection.account.pendingBytes.Limit = 0
+	client.connection.account.PendingBytes.Limit = 0
 	client.queueMessage(wrapWrite(f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue)))))
 	require.True(t, client.connection.IsBlocked())
 	f.runJobs()
@@ -142,12 +144,12 @@ func TestBlockedWritesOfOneIdentityHoldBoundedMemory(t *testing.T) {
 	}
 	require.InDelta(t, maxBytes, retainedBytes, 2*float64(len(request.Encoded)))
 	require.True(t, f.sendWrite(f.enrollReader("other")).connection.IsBlocked(), "another identity's write must still wait")
-	f.advanceTime(writeWaitTimeout + writeSweepInterval)
+	f.advanceTime(submission.WaitTimeout + submission.SweepInterval)
 	f.requireIdle()
 }
 
 func TestWritesBeyondPendingBytesHoldBoundedMemory(t *testing.T) {
-	const connectionCount, maxBytes = 350, 256<<20 + maxPendingBytesPerIdentity
+	const connectionCount, maxBytes = 350, 256<<20 + accounting.MaxPendingBytesPerIdentity
 	f := newFixture(t)
 	key := f.enrollReader("flooder")
 	request := f.signRequest(key, buildPut(make([]byte, 900<<10)))
@@ -156,6 +158,6 @@ func TestWritesBeyondPendingBytesHoldBoundedMemory(t *testing.T) {
 	}
 	f.runJobs()
 	require.InDelta(t, maxBytes, int(f.server.Counters.WriteCount.Load())*len(request.Encoded), 3*float64(len(request.Encoded)))
-	f.advanceTime(writeWaitTimeout + writeSweepInterval)
+	f.advanceTime(submission.WaitTimeout + submission.SweepInterval)
 	f.requireIdle()
 }

@@ -9,7 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/evaluation"
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
+	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/core/submission"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state"
@@ -108,14 +113,13 @@ type messageJob struct {
 	connection *Connection
 	message    wire.ClientMessage
 	// refusal, if set, is the whole reply. A refusal waits its turn too, so that it cannot be had faster than an answer.
-	refusal error
-	weight  int32
-	isPaced bool
-	// unverifiedWrites.mutex guards isUnverified.
-	isUnverified bool
-	arrivalTime  time.Time
+	refusal     error
+	weight      int32
+	isPaced     bool
+	unverified  *submission.UnverifiedWrite
+	arrivalTime time.Time
 	// quota holds byteCount until the job has run, unless the job takes that over.
-	quota     *Quota
+	quota     *accounting.Quota
 	byteCount int
 }
 
@@ -133,47 +137,49 @@ func (c *Connection) HandleProgress(effects *Effects) {
 
 // HandleMessage retains encoded. The driver calls it for one message of a connection at a time.
 func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
-	job := &messageJob{connection: c, weight: maxQueuedFrames, arrivalTime: effects.Now, quota: &c.account.pendingBytes}
-	class := otherRequests
+	job := &messageJob{connection: c, weight: maxQueuedFrames, arrivalTime: effects.Now, quota: &c.account.PendingBytes}
+	class := scheduling.OtherRequests
 	c.pongTime = time.Time{}
 	if err := wire.DecodeBounded(encoded, &job.message); err != nil {
-		job.refusal = fmt.Errorf("%w: %w", ErrInvalidMessage, err)
+		job.refusal = fmt.Errorf("%w: %w", service.ErrInvalidMessage, err)
 	}
 	if job.refusal == nil && len(encoded) <= maxInlineBytes && c.resumeSessionAtOnce(job.message.RequestId, job.message.GetOpenSession(), effects) {
 		return
 	}
 	read, write := job.message.GetRead(), job.message.GetWrite()
-	switch byteCount := len(encoded) + pendingOverheadBytes; {
+	switch byteCount := len(encoded) + accounting.PendingOverheadBytes; {
 	case job.refusal != nil:
 	case read == nil && write == nil:
-		if job.message.GetWatchCheck() != nil && c.firstIdentity != nil && len(encoded) <= pendingOverheadBytes {
+		if job.message.GetWatchCheck() != nil && c.firstIdentity != nil && len(encoded) <= accounting.PendingOverheadBytes {
 			job.weight = watchCheckWeight
 		}
 	case c.firstIdentity == nil:
-		job.refusal = ErrNoSession
+		job.refusal = service.ErrNoSession
 	case write != nil && len(encoded) > len(write)+maxWriteEnvelopeBytes:
-		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", ErrInvalidMessage, len(encoded)-len(write), maxWriteEnvelopeBytes)
+		job.refusal = fmt.Errorf("%w: %d bytes besides the request, limit %d", service.ErrInvalidMessage,
+			len(encoded)-len(write), maxWriteEnvelopeBytes)
 	case !job.quota.Acquire(byteCount):
 		// A write keeps the weight that blocks its connection, as it would while it waits for its quota.
 		if blockedBytes := &c.account.blockedWriteBytes; write != nil && blockedBytes.Acquire(byteCount) {
-			job.quota, job.byteCount, class = blockedBytes, byteCount, newBulkWrites
+			job.quota, job.byteCount, class = blockedBytes, byteCount, scheduling.NewBulkWrites
 			break
 		}
-		job.refusal = errTooManyPending
+		job.refusal = service.ErrTooManyPending
 		c.chargeRefusedBytes(len(encoded), effects.Now)
 	default:
-		if job.weight, job.byteCount, class = int32(1+len(encoded)/bytesPerFrame), byteCount, newReads; write != nil || read.IsKeyCheck {
-			class = newWrites
+		if job.weight, job.byteCount, class = int32(1+len(encoded)/bytesPerFrame), byteCount,
+			scheduling.NewReads; write != nil || read.IsKeyCheck {
+			class = scheduling.NewWrites
 		}
 		switch isRepeated := read != nil && c.isRepeatedFrame(read.Number); {
 		case read != nil && read.IsBulk():
-			if class = newBulkReads; isRepeated {
-				class = admittedBulkReads
+			if class = scheduling.NewBulkReads; isRepeated {
+				class = scheduling.AdmittedBulkReads
 			}
 		case isRepeated: // It must be answered while its floor is in the history.
-			class = admittedReads
+			class = scheduling.AdmittedReads
 		case len(write) > bytesPerFrame:
-			class = newBulkWrites
+			class = scheduling.NewBulkWrites
 		}
 	}
 	if job.refusal != nil {
@@ -182,17 +188,17 @@ func (c *Connection) HandleMessage(encoded []byte, effects *Effects) {
 	if read == nil && write == nil && len(encoded) > bytesPerFrame { // It is padded or undecodable.
 		c.chargeRefusedBytes(len(encoded), effects.Now)
 	}
-	if job.refusal == nil && write != nil {
-		job.offerToBatch()
+	if job.refusal == nil && write != nil && c.server.config.RequestVerifier != nil {
+		job.unverified = c.account.company.unverifiedWrites.AddWrite(write, c.account.Account)
 	}
 	c.pacing.recordArrival()
 	c.queuedWeight.Add(job.weight)
-	switch flow := c.account.getFlow(class); {
-	case job.weight == maxQueuedFrames, class == otherRequests,
+	switch flow := c.account.GetFlow(class); {
+	case job.weight == maxQueuedFrames, class == scheduling.OtherRequests,
 		read != nil && read.IsBulk(), len(encoded) > maxInlineBytes:
-		c.server.scheduler.submitJob(job, flow, nil)
+		c.server.submitJob(job, flow, nil)
 	default:
-		c.server.scheduler.submitJob(job, flow, effects)
+		c.server.submitJob(job, flow, effects)
 	}
 }
 
@@ -238,7 +244,8 @@ func (j *messageJob) handleBody(effects *Effects) error {
 		j.byteCount, j.isPaced = 0, false
 		frame.start(effects)
 	case *wire.ClientMessage_Write:
-		j.verifyBatch()
+		c.account.company.unverifiedWrites.VerifyBatch(j.unverified, c.server.config.Genesis.ClusterID,
+			c.server.config.RequestVerifier)
 		return c.handleWrite(writeWaiter{connection: c, requestID: requestID, queueDelayMs: queueDelayMs}, body.Write, effects)
 	case *wire.ClientMessage_OpenSession:
 		sessionCount := len(c.sessions)
@@ -256,16 +263,16 @@ func (j *messageJob) handleBody(effects *Effects) error {
 	case *wire.ClientMessage_Ping:
 		c.QueueMessage(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_Pong{Pong: true}}, effects)
 	case nil:
-		return fmt.Errorf("%w: it has no known body", ErrInvalidMessage)
+		return fmt.Errorf("%w: it has no known body", service.ErrInvalidMessage)
 	default:
 		if c.firstIdentity == nil {
-			return ErrNoSession
+			return service.ErrNoSession
 		}
-		previousBytes := c.account.subscriptionBytes.used.Load()
+		previousBytes := c.account.SubscriptionBytes.GetUsed()
 		c.clientMutex.Lock()
 		err := c.client.HandleRequest(&j.message, effects)
 		c.clientMutex.Unlock()
-		usedBytes := c.account.subscriptionBytes.used.Load()
+		usedBytes := c.account.SubscriptionBytes.GetUsed()
 		j.isPaced = usedBytes == previousBytes || !c.account.subscriptionChanges.takeChange(usedBytes, effects.Now)
 		return err
 	}
@@ -288,7 +295,7 @@ func (c *Connection) Close() {
 		c.closeSession(entry.number)
 	}
 	s.keyHints.removeConnection(c)
-	s.accounts.releaseConnection(c.account, c.isReserved)
+	s.accounts.ReleaseChannel(c.account.Account, c.isReserved)
 }
 
 // ListConnections returns the connections that have a session, in no particular order.
@@ -318,10 +325,10 @@ func (c *Connection) findReader(session uint32, now time.Time) *evaluation.Reade
 }
 
 // GetSubscriptionQuota returns that of the connection's identity.
-func (c *Connection) GetSubscriptionQuota() *Quota { return &c.account.subscriptionBytes }
+func (c *Connection) GetSubscriptionQuota() *accounting.Quota { return &c.account.SubscriptionBytes }
 
 // clientJob runs one turn of a Client's work, and reports whether it needs another.
-type clientJob func(effects *Effects) (isUnfinished bool)
+type clientJob func(effects watching.Effects) (isUnfinished bool)
 
 func (j clientJob) run(effects *Effects) {
 	if j(effects) {
@@ -330,8 +337,8 @@ func (j clientJob) run(effects *Effects) {
 }
 
 // SubmitJob has workers call runTurn, in the share of the connection's identity, until it returns false.
-func (c *Connection) SubmitJob(runTurn func(effects *Effects) (isUnfinished bool)) {
-	c.server.scheduler.submitJob(clientJob(runTurn), c.account.getFlow(otherRequests), nil)
+func (c *Connection) SubmitJob(runTurn func(effects watching.Effects) (isUnfinished bool)) {
+	c.server.submitJob(clientJob(runTurn), c.account.GetFlow(scheduling.OtherRequests), nil)
 }
 
 // QueueMessage queues a message that needs no binding.
@@ -342,10 +349,10 @@ func (c *Connection) QueueMessage(message *wire.ReplicaMessage, effects *Effects
 // QueueRefusal queues the reason for which a request gets no other reply.
 func (c *Connection) QueueRefusal(requestID uint64, cause error, effects *Effects) {
 	// Closing a connection frees nothing in the request queue, which also refuses writes after every start.
-	if errors.Is(cause, ErrOverloaded) && !errors.Is(cause, errNotQueued) {
+	if errors.Is(cause, service.ErrOverloaded) && !errors.Is(cause, service.ErrNotQueued) {
 		c.server.shortage.recordRefusal(effects.Now)
 	}
-	refusal := buildRefusal(cause)
+	refusal := service.BuildRefusal(cause)
 	c.server.config.Driver.RecordRefusal(refusal.Reason, cause)
 	// A stranger's invalid proof may be for another cluster, whose client would drop the refusal with the binding.
 	if refusal.Reason.NeedsBinding() && (c.firstIdentity != nil || refusal.Reason == wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED) {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -33,7 +35,7 @@ func TestCostlyReadsOfUnmarkedFrameTakeTurns(t *testing.T) {
 			require.True(t, f.server.RunNextJob(worker, f.now))
 			require.Zero(t, f.node.queryCount)
 			require.True(t, f.server.RunNextJob(worker, f.now))
-			require.Same(t, client.connection.account.getFlow(newBulkReads), worker.lastFlow)
+			require.Same(t, client.connection.account.GetFlow(scheduling.NewBulkReads), worker.GetFlow())
 			require.Positive(t, f.node.queryCount)
 			require.LessOrEqual(t, f.node.queryCount, 2, "queries of 1,000 records in one job")
 			f.isWorkerStarted = f.server.RunNextJob(worker, f.now)
@@ -68,7 +70,7 @@ func TestRevokedWorkloadsLoseExhaustedQuota(t *testing.T) {
 	f := newFixture(t)
 	revoked, admitted := f.enrollReader("revoked"), f.enrollReader("admitted")
 	holder, neighbor := f.connectClient(revoked), f.connectClient(admitted)
-	f.server.accounts.companies[0].workloads.sessions.Limit = 2
+	f.server.accounts.Companies[0].Workloads.Sessions.Limit = 2
 	f.revokeWorkload(revoked)
 	f.advanceTime(time.Second)
 	require.False(t, holder.isClosed, "without a shortage, the host's other sessions keep their connection")
@@ -145,6 +147,6 @@ func TestRefusalByTheRequestQueueStartsNoShortage(t *testing.T) {
 	f := newFixture(t)
 	revoked := f.enrollReader("revoked")
 	f.revokeWorkload(revoked)
-	f.connectClient(f.Companies[0].Operator).connection.QueueRefusal(1, errNotQueued, &Effects{Now: f.now})
+	f.connectClient(f.Companies[0].Operator).connection.QueueRefusal(1, service.ErrNotQueued, &Effects{Now: f.now})
 	require.Equal(t, reasonNone, f.acceptClient().openSession(1, revoked))
 }

@@ -55,6 +55,6 @@ func (j *frameJob) startDiskRead() {
 		read.outcome, read.err = e.queries.EvaluateQuery(&e.request, read.query)
 		e.queries.EndBatch()
 		read.company.diskReadCount.Add(-1)
-		s.scheduler.submitJob(j, flow, nil)
+		s.submitJob(j, flow, nil)
 	})
 }

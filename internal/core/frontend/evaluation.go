@@ -8,11 +8,12 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -45,7 +46,7 @@ type evaluator struct {
 	updates *updatePlan
 
 	// These last for one turn.
-	charges       rateCharges
+	charges       accounting.RateCharges
 	turnWorkCount int64
 
 	decoder wire.ReadDecoder
@@ -80,7 +81,7 @@ func (c *Connection) startEvaluation(frame *wire.ReadFrame, epoch *membership.Ep
 // runTurn returns the answer, errTurnEnded, or node.ErrReadHeld if the epoch is ending.
 func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
 	e.request.Now, e.turnWorkCount = now, 0
-	defer e.charges.settle(now)
+	defer e.charges.Settle(now)
 	defer e.queries.EndBatch()
 	s, answer := e.connection.server, e.answer
 	for ; e.position < answer.GetStatementCount(); e.position++ {
@@ -93,7 +94,7 @@ func (e *evaluator) runTurn(now time.Time) (*wire.FrameAnswer, error) {
 			case errors.Is(err, errTurnEnded), errors.Is(err, node.ErrReadHeld):
 				return nil, err
 			default:
-				statement = wire.NewRefusedStatement(findRefusalReason(err))
+				statement = wire.NewRefusedStatement(service.FindRefusalReason(err))
 				s.config.Driver.RecordRefusal(statement.GetRefusal(), err)
 			}
 		}
@@ -123,9 +124,9 @@ func (e *evaluator) evaluateRead(encoded []byte) (*evaluation.Outcome, error) {
 	read, err := e.decoder.Decode(encoded)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%w: %w", ErrInvalidMessage, err)
+		return nil, fmt.Errorf("%w: %w", service.ErrInvalidMessage, err)
 	case (read.Query == nil) == (len(read.WatchReads) == 0):
-		return nil, fmt.Errorf("%w: expected either a query or watch_reads", ErrInvalidMessage)
+		return nil, fmt.Errorf("%w: expected either a query or watch_reads", service.ErrInvalidMessage)
 	case !e.request.AllowsBulk && evaluation.IsBulk(read.Query):
 		e.request.AllowsBulk = true
 		return nil, errNeedsBulkClass
@@ -193,31 +194,20 @@ func (e *evaluator) ChargeWatch(reader *evaluation.Reader) {
 	}
 }
 
-// checkRate returns ErrRateLimited if the read in progress has yet to be charged, and the company of reader, which may
+// checkRate returns service.ErrRateLimited if the read in progress has yet to be charged, and the company of reader,
+// which may
 // be nil, cannot pay.
 func (e *evaluator) checkRate(reader *evaluation.Reader) error {
 	c := e.connection
-	if reader == nil || e.charges.hasTokens(c.server.rates.getBuckets(reader.Identity), e.frame.IsDelayed, e.request.Now) {
+	if reader == nil || e.charges.HasTokens(c.server.rates.GetBuckets(reader.Identity), e.frame.IsDelayed, e.request.Now) {
 		return nil
 	}
 	if c.isReadPaid(e.frame.Number, e.readIndex, false) {
 		return nil
 	}
-	return ErrRateLimited
+	return service.ErrRateLimited
 }
 
 func (e *evaluator) chargeReader(reader *evaluation.Reader, cost int) {
-	e.charges.addCost(e.connection.server.rates.getBuckets(reader.Identity), e.frame.IsDelayed, cost, e.request.Now)
-}
-
-// IsRevoked reports whether the latest state revokes identity. It returns false while that state cannot be read.
-func (s *Server) IsRevoked(identity *membership.Identity) bool {
-	isRevoked, _ := s.isReaderRevoked(identity)
-	return isRevoked
-}
-
-// isReaderRevoked consults the latest state.
-func (s *Server) isReaderRevoked(reader *membership.Identity) (bool, error) {
-	latest, err := s.node.Read(reader, &wire.Query{}, mvcc.Latest, false)
-	return latest.GetIsReaderRevoked(), err
+	e.charges.AddCost(e.connection.server.rates.GetBuckets(reader.Identity), e.frame.IsDelayed, cost, e.request.Now)
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state"
 )
@@ -14,12 +15,12 @@ import (
 const (
 	// maxBufferedBytesPerIdentity covers the unread replies and the incomplete messages of all its connections.
 	maxBufferedBytesPerIdentity = 256 << 20
-	// A shortage lasts for shortageDuration after a refusal with ErrOverloaded.
+	// A shortage lasts for shortageDuration after a refusal with service.ErrOverloaded.
 	shortageDuration        = time.Minute
 	revocationCheckInterval = time.Second
 )
 
-var errRevokedAccountHolder = fmt.Errorf("%w: %w", ErrSessionNotAdmitted, state.ErrRevoked)
+var errRevokedAccountHolder = fmt.Errorf("%w: %w", service.ErrSessionNotAdmitted, state.ErrRevoked)
 
 // closeBufferingConnections closes the connections with the largest buffers until each quota holds the rest.
 // A client makes the transport allocate without any request in progress, so no refusal could bound that.
@@ -77,7 +78,7 @@ func (s *Server) checkAccountHolder(identity *membership.Identity, now time.Time
 	if !s.shortage.isActive(now) {
 		return nil
 	}
-	if s.IsRevoked(identity) { // After an error, a later tick checks again.
+	if isRevoked, _ := service.IsRevoked(s.node, identity); isRevoked { // After an error, a later tick checks again.
 		return errRevokedAccountHolder
 	}
 	return nil

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
@@ -93,7 +95,7 @@ type fixture struct {
 	t           testing.TB
 	server      *Server
 	node        *machineNode
-	credentials *Credentials
+	credentials *service.Credentials
 	now         time.Time
 	// lastNumber makes exporter values and requests unique.
 	lastNumber uint64
@@ -104,7 +106,7 @@ type fixture struct {
 	auditedReaders               []string
 }
 
-func (f *fixture) GetCredentials() *Credentials            { return f.credentials }
+func (f *fixture) GetCredentials() *service.Credentials    { return f.credentials }
 func (f *fixture) RecordRefusal(wire.RefusalReason, error) {}
 
 func (f *fixture) StartDiskRead(read func()) { f.diskReads = append(f.diskReads, read) }
@@ -144,7 +146,8 @@ func newFixture(t testing.TB, edits ...func(*Config)) *fixture {
 	}
 	f.server = NewServer(config, f.now)
 
-	result, err := f.server.ReadLocally(company.Operator.Identity, &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: testNamespace}}})
+	result, err := service.ReadLocally(f.node, company.Operator.Identity,
+		&wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: testNamespace}}})
 	require.NoError(t, err)
 	install := &wire.InstallDataKey{Namespace: testNamespace, AccessVersion: result.Namespace.AccessVersion, Commitment: []byte("commitment")}
 	for _, recipient := range result.Namespace.Recipients {
@@ -158,7 +161,9 @@ func newFixture(t testing.TB, edits ...func(*Config)) *fixture {
 
 func (f *fixture) renewCredentials() {
 	key := f.Companies[0].Issue(pki.RoleReplicaChannel, "", f.now)
-	f.credentials = &Credentials{Channel: key.Credential, PeerSigning: f.Companies[0].StandbyKey.Credential, NotAfter: key.Identity.NotAfter}
+	f.credentials = &service.Credentials{
+		Channel: key.Credential, PeerSigning: f.Companies[0].StandbyKey.Credential, NotAfter: key.Identity.NotAfter,
+	}
 }
 
 func buildPut(ciphertext []byte) *wire.Operation {
@@ -223,10 +228,14 @@ func (f *fixture) requireIdle() {
 	f.t.Helper()
 	for index := range f.server.accounts.companies {
 		company := &f.server.accounts.companies[index]
-		for _, group := range []*quotas{&company.workloads, &company.operators} {
-			require.Zero(f.t, group.pendingBytes.used.Load(), "pending bytes of member %d", index)
-			require.Zero(f.t, group.blockedWriteBytes.used.Load(), "blocked writes of member %d", index)
-			require.Zero(f.t, group.waitingWriteCost.used.Load(), "waiting writes of member %d", index)
+		for _, group := range []*groupAccount{&company.workloads, &company.operators} {
+			require.Zero(f.t, group.blockedWriteBytes.GetUsed(), "blocked writes of member %d", index)
+		}
+	}
+	for index, company := range f.server.accounts.Companies {
+		for _, group := range []*accounting.Group{company.Workloads, company.Operators} {
+			require.Zero(f.t, group.PendingBytes.GetUsed(), "pending bytes of member %d", index)
+			require.Zero(f.t, group.WaitingWriteCost.GetUsed(), "waiting writes of member %d", index)
 		}
 	}
 	require.Empty(f.t, f.server.held.frames)
@@ -271,10 +280,12 @@ type testClient struct {
 	bindingCount int
 }
 
-func (c *testClient) Resume()                                           { c.resumeCount++ }
-func (c *testClient) EndAuthentication(*membership.Identity)            {}
-func (c *testClient) HandleRequest(*wire.ClientMessage, *Effects) error { return ErrUnavailable }
-func (c *testClient) HandleSessionClosed(uint32)                        {}
+func (c *testClient) Resume()                                { c.resumeCount++ }
+func (c *testClient) EndAuthentication(*membership.Identity) {}
+func (c *testClient) HandleRequest(*wire.ClientMessage, *Effects) error {
+	return service.ErrUnavailable
+}
+func (c *testClient) HandleSessionClosed(uint32) {}
 
 func (f *fixture) acceptClient() *testClient {
 	f.lastNumber++

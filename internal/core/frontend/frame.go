@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -21,9 +23,9 @@ const (
 )
 
 var errFrameAbandoned = fmt.Errorf("%w: the frame has waited for %s, or its connection is closed",
-	errWaitTimeout, frameLifetime)
+	service.ErrWaitTimeout, frameLifetime)
 
-var errFrameUsed = fmt.Errorf("%w: the frame is too old, was used too often or has changed", ErrInvalidMessage)
+var errFrameUsed = fmt.Errorf("%w: the frame is too old, was used too often or has changed", service.ErrInvalidMessage)
 
 // frameRecord is what a member remembers of a frame that it may be asked again.
 type frameRecord struct {
@@ -65,16 +67,17 @@ type frameJob struct {
 }
 
 // getAdmittedFlow returns the flow of a frame that is not new to the cluster.
-func (j *frameJob) getAdmittedFlow() *jobFlow {
+func (j *frameJob) getAdmittedFlow() *scheduling.Flow {
 	if j.frame.IsBulk() {
-		return j.connection.account.getFlow(admittedBulkReads)
+		return j.connection.account.GetFlow(scheduling.AdmittedBulkReads)
 	}
-	return j.connection.account.getFlow(admittedReads)
+	return j.connection.account.GetFlow(scheduling.AdmittedReads)
 }
 
 func (j *frameJob) start(effects *Effects) {
 	if j.frame == nil || len(j.frame.Reads) == 0 || len(j.frame.Reads) > wire.MaxReadFrameBytes {
-		j.finish(nil, fmt.Errorf("%w: %d bytes of reads, expected 1 to %d", ErrInvalidMessage, len(j.frame.GetReads()), wire.MaxReadFrameBytes), effects)
+		j.finish(nil, fmt.Errorf("%w: %d bytes of reads, expected 1 to %d", service.ErrInvalidMessage,
+			len(j.frame.GetReads()), wire.MaxReadFrameBytes), effects)
 		return
 	}
 	j.readsDigest = j.frame.ComputeReadsDigest()
@@ -88,7 +91,7 @@ func (j *frameJob) moveToBulkClass() {
 	j.isPaced = true
 	j.blocksConnection = true
 	c.queuedWeight.Add(maxQueuedFrames)
-	c.server.scheduler.submitJob(j, c.account.getFlow(newBulkReads), nil)
+	c.server.submitJob(j, c.account.GetFlow(scheduling.NewBulkReads), nil)
 }
 
 func (j *frameJob) run(effects *Effects) {
@@ -122,7 +125,7 @@ func (j *frameJob) run(effects *Effects) {
 			s.holdFrame(j, generation, effects.Now)
 			return
 		}
-		err = fmt.Errorf("%w: the frame was held for %s", errWaitTimeout, heldFrameTimeout)
+		err = fmt.Errorf("%w: the frame was held for %s", service.ErrWaitTimeout, heldFrameTimeout)
 	}
 	j.finish(answer, err, effects)
 }
@@ -150,7 +153,7 @@ func (j *frameJob) startEvaluation(now time.Time) (*evaluator, error) {
 	case err != nil:
 		return nil, err
 	case s.isLeaving.Load():
-		return nil, errLeaving
+		return nil, service.ErrLeaving
 	case c.isClosed.Load() || now.Sub(j.arrivalTime) >= frameLifetime:
 		return nil, errFrameAbandoned
 	case !j.takeUse():
@@ -246,7 +249,7 @@ func (j *frameJob) finish(answer *wire.FrameAnswer, err error, effects *Effects)
 
 func (j *frameJob) replyToClient(answer *wire.FrameAnswer, err error, effects *Effects) {
 	c := j.connection
-	c.account.pendingBytes.Release(j.byteCount)
+	c.account.PendingBytes.Release(j.byteCount)
 	if err == nil {
 		parts := &struct { // One allocation for all.
 			wire.ReplicaMessage
@@ -257,7 +260,7 @@ func (j *frameJob) replyToClient(answer *wire.FrameAnswer, err error, effects *E
 		parts.QueueDelayMs = j.queueDelayMs
 		err = c.queueBoundReply(j.epoch, &parts.ReplicaMessage, effects)
 	}
-	c.observeFrame(FinishedFrame{Duration: effects.Now.Sub(j.arrivalTime)}, err)
+	c.observeFrame(service.FinishedRequest{Duration: effects.Now.Sub(j.arrivalTime)}, err)
 	if err != nil {
 		c.QueueRefusal(j.requestID, err, effects)
 	}

@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/submission"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -110,7 +112,7 @@ func TestHeldFrameReleasesItsQuotaHoweverItEnds(t *testing.T) {
 			client.sendMessage(wrapFrame(client.buildHeldFrame(buildGet())))
 			f.advanceTime(heldFrameTimeout - 1)
 			require.Empty(t, client.messages)
-			require.Positive(t, client.connection.account.pendingBytes.used.Load())
+			require.Positive(t, client.connection.account.PendingBytes.GetUsed())
 			if isClosed {
 				client.closeConnection()
 			}
@@ -132,7 +134,7 @@ func TestHeldFramesAreBoundedPerIdentity(t *testing.T) {
 	const readBytes = 256 << 10
 	f := newFixture(t)
 	flooder, other := f.connectClient(f.enrollReader("flooder")), f.connectClient(f.enrollReader("other"))
-	for range maxPendingBytesPerIdentity / readBytes {
+	for range accounting.MaxPendingBytesPerIdentity / readBytes {
 		require.Empty(t, flooder.messages)
 		flooder.sendMessage(wrapFrame(flooder.buildHeldFrame(&wire.Read{Query: wire.NewGetQuery(strings.Repeat("k", readBytes), 0)})))
 	}
@@ -178,7 +180,7 @@ func fuzzFixture(fuzz *testing.F, f *fixture, handleInput func(client *testClien
 		handleInput(client, slices.Clone(encoded))
 		f.runJobs()
 		require.False(t, client.connection.IsBlocked())
-		f.advanceTime(2 * writeWaitTimeout)
+		f.advanceTime(2 * submission.WaitTimeout)
 		f.requireIdle()
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
 )
 
 const (
@@ -58,10 +60,10 @@ func (s *Server) resumeHeldFrames(now time.Time) {
 	})
 	s.held.mutex.Unlock()
 	for batch := range slices.Chunk(due, maxResumedBatchLength) {
-		entries := make([]*jobEntry, 0, maxResumedBatchLength)
+		entries := make([]*scheduling.Entry, 0, maxResumedBatchLength)
 		for _, job := range batch {
-			entries = append(entries, newJobEntry(job, job.getAdmittedFlow()))
+			entries = append(entries, scheduling.NewEntry(job, job.getAdmittedFlow()))
 		}
-		s.scheduler.queueJobs(entries...)
+		s.scheduler.SubmitEntries(entries...)
 	}
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/evaluation"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -19,7 +21,7 @@ func TestReconnectingDoesNotRenewQuotasOfIdentity(t *testing.T) {
 	f := newFixture(t)
 	key, other := f.enrollReader("flooder"), f.connectClient(f.enrollReader("other"))
 	read := &wire.Read{Query: wire.NewGetQuery(strings.Repeat("k", readBytes), 0)}
-	for range identitiesPerQuota + 1 {
+	for range accounting.IdentitiesPerQuota + 1 {
 		flooder := f.connectClient(key)
 		for len(flooder.messages) == 0 {
 			flooder.sendMessage(wrapFrame(flooder.buildHeldFrame(read)))
@@ -31,7 +33,7 @@ func TestReconnectingDoesNotRenewQuotasOfIdentity(t *testing.T) {
 	f.advanceTime(heldFrameTimeout)
 	f.advanceTime(TickInterval)
 	f.requireIdle()
-	require.NotContains(t, f.server.accounts.accounts, key.Identity.ID)
+	require.False(t, f.server.accounts.HasAccount(key.Identity.ID))
 }
 
 func TestRevokedWorkloadSpendsNoRateWithWritesOfAccomplice(t *testing.T) {
@@ -47,7 +49,7 @@ func TestRevokedWorkloadSpendsNoRateWithWritesOfAccomplice(t *testing.T) {
 func TestWriteIsChargedToItsSignerOnlyOnConnectionWithItsSession(t *testing.T) {
 	f := newFixture(t)
 	client, signer := f.connectClient(f.enrollReader("first")), f.issueWorkload(1, "signer")
-	bucket := f.server.rates.getBuckets(signer.Identity).prompt.Load()
+	bucket := f.server.rates.GetBuckets(signer.Identity).Prompt.Load()
 	tokenCount := bucket.TokensAt(f.now)
 	client.sendMessage(wrapWrite(f.signRequest(signer, buildPut([]byte(testValue))))) // Any replica can replay a request.
 	require.InDelta(t, tokenCount, bucket.TokensAt(f.now), 0.5)
@@ -101,7 +103,7 @@ func TestValuesThatAreLoadedButNotSentFillAnswer(t *testing.T) {
 
 // countingNode counts the queries for changes, each of which may scan a page of the log.
 type countingNode struct {
-	Node
+	service.Node
 	changesQueryCount int
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
@@ -24,7 +25,7 @@ const (
 type pacingState struct {
 	// The next overrunCount of the queued messages to run are paced.
 	queuedCount, overrunCount atomic.Int32
-	// allowance exempts a host's occasional ping from its company's debt. The scheduler's mutex guards it.
+	// allowance exempts a host's occasional ping from its company's debt. Server.pacingMutex guards it.
 	allowance quorum.Pacer
 }
 
@@ -61,14 +62,16 @@ func (c *Connection) extendReadDelay(resumeTime time.Time) {
 	}
 }
 
-// chargePacedMessage requires the scheduler's mutex. Each connection waits for the debt at its own charge, so
-// they resume one after another.
-func (c *Connection) chargePacedMessage(budget *timeBudget, duration time.Duration, now time.Time) {
-	budget.chargeTime((duration+messageOverhead)*pacedBudgetDivisor/time.Duration(c.server.config.WorkerCount), maxReadDelay, now)
+// chargePacedMessage has each connection wait for the debt at its own charge, so they resume one after another.
+func (c *Connection) chargePacedMessage(budget *scheduling.TimeBudget, duration time.Duration, now time.Time) {
+	c.server.pacingMutex.Lock()
+	defer c.server.pacingMutex.Unlock()
+	budget.ChargeTime((duration+messageOverhead)*pacedBudgetDivisor/time.Duration(c.server.config.WorkerCount),
+		maxReadDelay, now)
 	if c.pacing.allowance.GetDelay(now) <= 0 {
 		c.pacing.allowance.RecordEvent(now)
-	} else if budget.isExhausted(now) {
-		c.extendReadDelay(now.Add(budget.GetDebt(now) - budgetWindow))
+	} else if budget.IsExhausted(now) {
+		c.extendReadDelay(now.Add(budget.GetDebt(now) - scheduling.BudgetWindow))
 	}
 }
 

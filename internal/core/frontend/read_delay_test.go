@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func TestMessagesBeyondWindowArePacedPerCompany(t *testing.T) {
 		},
 	} {
 		f := newFixture(t)
-		expected := int((time.Second + budgetWindow) / (messageOverhead * pacedBudgetDivisor))
+		expected := int((time.Second + scheduling.BudgetWindow) / (messageOverhead * pacedBudgetDivisor))
 		require.InEpsilon(t, expected, f.countDeliveredMessages(buildMessage, maxQueuedFrames), 0.15, name)
 
 		workload, operator, foreign := f.connectClient(f.issueWorkload(0, "app")), f.connectClient(f.Companies[0].Operator), f.connectClient(f.issueWorkload(1, "app"))
@@ -63,7 +64,7 @@ func TestFramesWithinWindowAndNewSessionsAreNotPaced(t *testing.T) {
 	require.Equal(t, 16*1000*2, f.countDeliveredMessages(buildSmallFrame, 2))
 	key := f.issueWorkload(0, "app")
 	client := f.connectClient(key)
-	for session := range uint32(2 * budgetWindow / (messageOverhead * pacedBudgetDivisor)) {
+	for session := range uint32(2 * scheduling.BudgetWindow / (messageOverhead * pacedBudgetDivisor)) {
 		require.Equal(t, reasonNone, client.openSession(2+session, key))
 	}
 	require.Zero(t, client.connection.GetReadDelay(f.now))

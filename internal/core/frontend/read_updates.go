@@ -62,7 +62,7 @@ func (j *frameJob) sendAndAwaitUpdate(answer *wire.FrameAnswer, effects *Effects
 		hasNext = c.queueBoundReply(j.epoch, &wire.ReplicaMessage{Body: update}, effects) == nil && hasNext
 	}
 	if !hasNext {
-		c.account.pendingBytes.Release(j.byteCount)
+		c.account.PendingBytes.Release(j.byteCount)
 		return
 	}
 	j.frame.MinSequence, j.frame.Selection, plan.blocks = plan.blocks[0].sequence, plan.blocks[0].selection, plan.blocks[1:]
@@ -71,6 +71,6 @@ func (j *frameJob) sendAndAwaitUpdate(answer *wire.FrameAnswer, effects *Effects
 	if generation := s.held.generation.Load(); j.frame.MinSequence > s.node.GetExecutedSequence() {
 		s.holdFrame(j, generation, effects.Now)
 	} else {
-		s.scheduler.submitJob(j, j.getAdmittedFlow(), nil)
+		s.submitJob(j, j.getAdmittedFlow(), nil)
 	}
 }

@@ -6,12 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // connectLimitedOperator returns a client whose company may make requestCount requests per second.
 func (f *fixture) connectLimitedOperator(requestCount int) *testClient {
-	f.server.rates.companies[0].operators.setRate(requestCount)
+	f.server.rates.Companies[0].Operators.SetRate(requestCount)
 	return f.connectClient(f.Companies[0].Operator)
 }
 
@@ -52,7 +53,7 @@ func TestL3DelayedReadsUseOnlyRateThatWasLeftUnused(t *testing.T) {
 		frame.IsDelayed = true
 		return listRefusals(client.exchangeFrame(frame))
 	}
-	require.NotContains(t, sendDelayedReads(delayedRateSeconds*limit-1), reasonRateLimited)
+	require.NotContains(t, sendDelayedReads(accounting.DelayedRateSeconds*limit-1), reasonRateLimited)
 	client.requireValue()
 	require.Equal(t, []wire.RefusalReason{reasonRateLimited}, sendDelayedReads(1))
 }

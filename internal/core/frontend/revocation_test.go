@@ -12,9 +12,9 @@ import (
 // revokeWorkload returns a check that the workload has since added no audit record and spent none of its company's rate.
 func (f *fixture) revokeWorkload(key pkitest.Key) (requireNoEffect func()) {
 	f.applyOperation(&wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: key.Identity.ID}}}})
-	buckets := f.server.rates.getBuckets(key.Identity)
+	buckets := f.server.rates.GetBuckets(key.Identity)
 	countTokens := func() []float64 {
-		return []float64{buckets.prompt.Load().TokensAt(f.now), buckets.total.Load().TokensAt(f.now)}
+		return []float64{buckets.Prompt.Load().TokensAt(f.now), buckets.Total.Load().TokensAt(f.now)}
 	}
 	tokenCounts, recordCount := countTokens(), len(f.auditedReaders)
 	return func() {

@@ -10,8 +10,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -24,26 +27,9 @@ const TickInterval = 100 * time.Millisecond
 // hostProofCacheCapacity covers the hosts that open further sessions at about the same time.
 const hostProofCacheCapacity = 16 << 10
 
-// Node is the concurrent part of *node.Node, which documents the methods.
-type Node interface {
-	membership.ChainVerifier
-	evaluation.Node
-	AdmitRequest(encoded []byte, now time.Time) node.Admission
-	GetExecutedSequence() uint64
-	Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error)
-}
-
-// Credentials are the keys that bind connections, apart from the active signing key.
-type Credentials struct {
-	Channel membership.Credential
-	// PeerSigning binds peer connections and never enters the log, so no epoch retires it (K4).
-	PeerSigning membership.Credential
-	NotAfter    time.Time
-}
-
 // Driver is the process around a Server. No method may block, or call the Server.
 type Driver interface {
-	GetCredentials() *Credentials
+	GetCredentials() *service.Credentials
 	// SubmitRequest passes an event to the node, and reports whether there was space for it.
 	SubmitRequest(event node.RequestReceived) bool
 	// StartWorker has a worker call RunNextJob until it returns false.
@@ -76,7 +62,7 @@ type Effects struct {
 	unfinishedJob job
 	// The job of a paced message sets these. The connection's account may change before the job is charged.
 	pacedConnection *Connection
-	pacedBudget     *timeBudget
+	pacedBudget     *scheduling.TimeBudget
 }
 
 // Flush sends what was queued. It skips current, which may be nil, because its reader flushes it by itself.
@@ -89,6 +75,9 @@ func (e *Effects) Flush(current Flusher) {
 	clear(e.senders)
 	e.senders = e.senders[:0]
 }
+
+// GetTime returns Now.
+func (e *Effects) GetTime() time.Time { return e.Now }
 
 // queueMessage closes a connection whose other end does not read, so that no message is lost silently.
 func (e *Effects) queueMessage(sender Sender, message wire.Encodable) {
@@ -112,7 +101,7 @@ type Config struct {
 	RequestVerifier *signature.Verifier
 	Genesis         *membership.Genesis
 	Self            int
-	Node            Node
+	Node            service.Node
 	Driver          Driver
 	ResumptionKey   *channel.ResumptionKey
 	// WorkerCount bounds the jobs that run at once. The other processors of the replica are left to consensus.
@@ -122,30 +111,22 @@ type Config struct {
 	// ConnectionLimit bounds the authenticated connections.
 	ConnectionLimit int
 	// ObserveFrame, if not nil, must not block.
-	ObserveFrame func(FinishedFrame)
-}
-
-// Counters count from the creation of a Server, except SessionCount, which is the number of open sessions.
-type Counters struct {
-	// DiskReadCount counts the queries that have waited for the disk apart from the workers.
-	DiskReadCount atomic.Uint64
-
-	ReadCount, WriteCount, ResumedSessionCount atomic.Uint64
-	SessionCount                               atomic.Int64
+	ObserveFrame func(service.FinishedRequest)
 }
 
 // Server is one replica's front end.
 type Server struct {
-	Counters Counters
+	Counters service.Counters
 
 	config            Config
-	node              Node
+	node              service.Node
 	sessionSignatures *signature.Verifier
 	isLeaving         atomic.Bool
-	scheduler         scheduler
+	scheduler         *scheduling.Scheduler
+	pacingMutex       sync.Mutex
 	accounts          accountIndex
 	shortage          shortageState
-	rates             requestRates
+	rates             accounting.Rates
 	held              heldFrames
 	writes            writeTracker
 	keyHints          keyHints
@@ -163,8 +144,8 @@ type Server struct {
 func NewServer(config Config, now time.Time) *Server {
 	s := &Server{config: config, node: config.Node, connections: map[uint64]*Connection{}}
 	s.sessionSignatures = signature.NewVerifier(hostProofCacheCapacity) // All sessions of a connection repeat its host proof.
-	s.scheduler.initialize(config)
-	s.accounts.initialize(&s.scheduler, config.ConnectionLimit)
+	s.scheduler = scheduling.New(config.WorkerCount, config.Driver.StartWorker)
+	s.accounts.initialize(s.scheduler, config.ConnectionLimit)
 	s.writes.initialize()
 	s.keyHints.byNamespace = map[string]*namespaceReaders{}
 	return s
@@ -175,13 +156,12 @@ func (s *Server) StartLeaving() { s.isLeaving.Store(true) }
 
 // CheckServing returns why the replica cannot bind a client connection now, if it cannot.
 func (s *Server) CheckServing(serving *node.ServingState, now time.Time) error {
-	if serving.ActiveKey == nil {
-		return node.ErrNotServing
-	}
-	if now.After(serving.ActiveKey.NotAfter) || now.After(s.config.Driver.GetCredentials().NotAfter) {
-		return ErrCertificateExpired
-	}
-	return nil
+	return s.config.Driver.GetCredentials().CheckServing(serving, now)
+}
+
+// ChargeRequest is accounting.Rates.ChargeRequest.
+func (s *Server) ChargeRequest(identity *membership.Identity, cost int, now time.Time) error {
+	return s.rates.ChargeRequest(identity, cost, now)
 }
 
 // HandleTick ends the waits that have lasted too long, and follows the quotas.
@@ -189,9 +169,9 @@ func (s *Server) HandleTick(effects *Effects) {
 	s.HandleReadStateChange(effects.Now)
 	s.expireWaiters(effects)
 	s.unblockWrites()
-	s.updateRates(effects.Now)
+	s.rates.ReloadQuotas(s.node, effects.Now)
 	s.announceMemberList()
 	s.closeBufferingConnections()
 	s.closeRevokedConnections(effects.Now)
-	s.accounts.removeIdleAccounts()
+	s.accounts.RemoveIdleAccounts()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -61,8 +62,8 @@ func (c *Connection) addSession(requestID uint64, message *wire.OpenSession, ide
 			return err
 		}
 	}
-	if len(c.sessions) >= wire.MaxSessionsPerConnection || !c.account.sessions.Acquire(1) {
-		return fmt.Errorf("%w: too many sessions", ErrOverloaded)
+	if len(c.sessions) >= wire.MaxSessionsPerConnection || !c.account.Sessions.Acquire(1) {
+		return fmt.Errorf("%w: too many sessions", service.ErrOverloaded)
 	}
 	c.mutex.Lock()
 	c.sessions.addEntry(message.Session, identity)
@@ -83,36 +84,24 @@ func (c *Connection) authenticateSession(message *wire.OpenSession, now time.Tim
 	}
 	identity, err = c.exporter.VerifySession(s.config.Genesis.ClusterID, s.node, s.sessionSignatures, message, now)
 	if errors.Is(err, channel.ErrInvalidSession) {
-		return nil, nil, c.explainInvalidSession(members, message, err, now)
+		return nil, nil, service.ExplainInvalidProof(s.config.Genesis, err, func(clusterID wire.Digest) bool {
+			_, err := c.exporter.VerifySession(clusterID, members, nil, message, now)
+			return err == nil
+		})
 	}
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", ErrSessionNotAdmitted, err)
+		return nil, nil, fmt.Errorf("%w: %w", service.ErrSessionNotAdmitted, err)
 	}
-	return identity, s.config.ResumptionKey.IssueToken(members, message, identity), nil
-}
-
-// explainInvalidSession tells a client with the trust file of an earlier cluster what happened.
-func (c *Connection) explainInvalidSession(members *membership.MemberList, message *wire.OpenSession, cause error, now time.Time) error {
-	genesis := c.server.config.Genesis
-	if genesis.Restore == nil {
-		return cause
-	}
-	plan := genesis.Restore.Plan
-	for _, clusterID := range plan.ListEarlierClusterIDs() {
-		if _, err := c.exporter.VerifySession(clusterID, members, nil, message, now); err == nil {
-			return fmt.Errorf("%w: restored to sequence %d as cluster %s", errHistoryChanged, plan.Sequence, genesis.ClusterID)
-		}
-	}
-	return cause
+	return identity, s.config.ResumptionKey.IssueToken(members, message.Chain, message.Host.PublicKey, identity), nil
 }
 
 func (c *Connection) joinAccount(identity *membership.Identity) error {
 	s := c.server
-	owner, isReserved, err := s.accounts.acquireConnection(identity, s.node.GetServingState().Members.GetVoterCount())
+	owner, isReserved, err := s.accounts.AcquireChannel(identity, s.node.GetServingState().Members.GetVoterCount())
 	if err != nil {
 		return err
 	}
-	c.account, c.isReserved, c.firstIdentity = owner, isReserved, identity
+	c.account, c.isReserved, c.firstIdentity = owner.Extension.(*account), isReserved, identity
 	c.client.EndAuthentication(identity)
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
@@ -130,7 +119,7 @@ func (c *Connection) closeSession(session uint32) {
 		c.clientMutex.Lock()
 		c.client.HandleSessionClosed(session)
 		c.clientMutex.Unlock()
-		c.account.sessions.Release(1)
+		c.account.Sessions.Release(1)
 		c.server.Counters.SessionCount.Add(-1)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/submission"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func TestBlockedWritesOfSharedConnectionAreBounded(t *testing.T) {
 		require.LessOrEqual(t, writeCount, maxUnpausedBlockedCount)
 		host.sendMessage(wrapWrite(f.signRequest(key, buildPut([]byte(testValue)))))
 	}
-	f.advanceTime(writeWaitTimeout + writeSweepInterval)
+	f.advanceTime(submission.WaitTimeout + submission.SweepInterval)
 	require.False(t, host.connection.IsBlocked())
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/submission"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 )
 
@@ -13,7 +14,7 @@ func TestIdentityThatSpoilsBatchIsLeftOutOfLaterOnes(t *testing.T) {
 	f := newFixture(t)
 	f.server.config.RequestVerifier = signature.NewVerifier(1024)
 	operator := f.Companies[0].Operator
-	forger, hosts := f.connectClient(f.issueWorkload(0, "forger")), make([]*testClient, signatureBatchSize+3)
+	forger, hosts := f.connectClient(f.issueWorkload(0, "forger")), make([]*testClient, submission.SignatureBatchSize+3)
 	for index := range hosts {
 		hosts[index] = f.connectClient(operator)
 	}
@@ -28,12 +29,14 @@ func TestIdentityThatSpoilsBatchIsLeftOutOfLaterOnes(t *testing.T) {
 				forger.queueMessage(wrapWrite(forged))
 			}
 		}
-		require.Equal(t, expectedCount, waiting.count)
+		unverifiedCount, _ := waiting.GetCounts()
+		require.Equal(t, expectedCount, unverifiedCount)
 		f.submitted = nil
 		f.runJobs()
 		forger.requireRefusal(reasonInvalid)
 		require.Len(t, f.submitted, len(hosts))
-		require.Empty(t, waiting.jobs)
-		require.Zero(t, waiting.count)
+		unverifiedCount, retainedCount := waiting.GetCounts()
+		require.Zero(t, retainedCount)
+		require.Zero(t, unverifiedCount)
 	}
 }

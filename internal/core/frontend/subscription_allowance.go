@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
@@ -12,8 +13,6 @@ const (
 	// that restarts its watches, and make minFreeSubscriptionChangeCount other changes.
 	subscriptionAllowancePeriod    = time.Minute
 	minFreeSubscriptionChangeCount = 4096
-	// SubscriptionOverheadBytes is the memory of a subscription apart from its key.
-	SubscriptionOverheadBytes = 384
 )
 
 // subscriptionAllowance exempts the changes of an identity's subscriptions from pacing, unless they are a flood.
@@ -32,7 +31,7 @@ func (a *subscriptionAllowance) takeChange(usedBytes int64, now time.Time) bool 
 		a.peakBytes = usedBytes
 		return true
 	}
-	a.pacer.BurstCount = minFreeSubscriptionChangeCount + 2*int(a.peakBytes/SubscriptionOverheadBytes)
+	a.pacer.BurstCount = minFreeSubscriptionChangeCount + 2*int(a.peakBytes/accounting.SubscriptionOverheadBytes)
 	a.pacer.Interval = subscriptionAllowancePeriod / time.Duration(a.pacer.BurstCount)
 	if a.pacer.GetDelay(now) > 0 {
 		return false

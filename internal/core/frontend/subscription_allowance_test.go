@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -14,9 +16,9 @@ type subscribingClient struct{ *testClient }
 
 func (c subscribingClient) HandleRequest(message *wire.ClientMessage, _ *Effects) error {
 	if message.GetSubscribe() != nil {
-		c.connection.GetSubscriptionQuota().Acquire(SubscriptionOverheadBytes)
+		c.connection.GetSubscriptionQuota().Acquire(accounting.SubscriptionOverheadBytes)
 	} else {
-		c.connection.GetSubscriptionQuota().Release(SubscriptionOverheadBytes)
+		c.connection.GetSubscriptionQuota().Release(accounting.SubscriptionOverheadBytes)
 	}
 	return nil
 }
@@ -48,5 +50,5 @@ func TestFloodOfUnmarkedListsIsPaced(t *testing.T) {
 		require.False(t, frame.IsBulk())
 		return wrapFrame(frame)
 	}, 1)
-	require.InEpsilon(t, int((time.Second+budgetWindow)/(messageOverhead*pacedBudgetDivisor)), count, 0.15)
+	require.InEpsilon(t, int((time.Second+scheduling.BudgetWindow)/(messageOverhead*pacedBudgetDivisor)), count, 0.15)
 }

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,23 +9,12 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/core/submission"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-const (
-	// A write is refused once neither it nor another of its account has executed for writeWaitTimeout. Behind a backlog
-	// that moves, a refusal would only make its host send it again. maxWriteWait covers the lifetime that a host signs.
-	writeWaitTimeout   = 10 * time.Second
-	maxWriteWait       = time.Minute
-	writeSweepInterval = time.Second
-	// maxExemptRevocationBytes fits a few revocations beside the longest chain.
-	maxExemptRevocationBytes = wire.MaxChainLength*wire.MaxCertificateBytes + 2<<10
-)
-
-var errNotQueued = fmt.Errorf("%w: the request queue is full or not ready", ErrOverloaded)
 
 type writeWaiter struct {
 	connection   *Connection
@@ -50,7 +38,7 @@ type writeTracker struct {
 	// One mutex covers all, so a request either finds its result or is found by it.
 	mutex   sync.Mutex
 	waiters map[wire.Digest][]writeWaiter
-	recent  resultCache
+	recent  submission.ResultCache
 	// blockedAccounts have blocked writes, in the order of their turns.
 	blockedAccounts []*account
 	// progressTime is when the last block was signed or, if later, when waiters stopped being empty.
@@ -60,7 +48,7 @@ type writeTracker struct {
 }
 
 func (t *writeTracker) initialize() {
-	t.waiters, t.recent = map[wire.Digest][]writeWaiter{}, newResultCache(maxResultCacheBytes)
+	t.waiters, t.recent = map[wire.Digest][]writeWaiter{}, submission.NewResultCache(submission.MaxResultCacheBytes)
 }
 
 // findWaiter requires t.mutex. It returns the request's waiters, and the index of the connection's or -1.
@@ -78,8 +66,8 @@ type GatewaySender interface {
 func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Effects) error {
 	s := c.server
 	if s.isLeaving.Load() {
-		c.account.waitingWriteCost.Release(waiter.heldCost)
-		return errLeaving
+		c.account.WaitingWriteCost.Release(waiter.heldCost)
+		return service.ErrLeaving
 	}
 	waiter.startTime = effects.Now
 	admission := s.node.AdmitRequest(encoded, effects.Now)
@@ -90,9 +78,9 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 	}
 	result, isWaiting, err := s.findOrWait(admission, &waiter, effects.Now)
 	if !isWaiting {
-		c.account.waitingWriteCost.Release(waiter.heldCost)
+		c.account.WaitingWriteCost.Release(waiter.heldCost)
 	}
-	if result.block != nil {
+	if result.Block != nil {
 		return waiter.queueReply(result, effects)
 	}
 	if err != nil && !errors.Is(err, state.ErrUnknownSigner) && !errors.Is(err, state.ErrAdmissionUnfinished) {
@@ -103,10 +91,11 @@ func (c *Connection) handleWrite(waiter writeWaiter, encoded []byte, effects *Ef
 
 // findOrWait returns the request's result or the reason for a refusal, or else it waits. It passes a request
 // to the node once per connection, and isWaiting reports that it has added waiter.
-func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now time.Time) (result executedRequest, isWaiting bool, err error) {
-	// A request that executed before it lost its admission, as one that revokes its own signer does, has a result.
-	if err := admission.Err; err != nil && !errors.Is(err, state.ErrNotAdmitted) && !errors.Is(err, state.ErrPastDeadline) {
-		return result, false, err
+func (s *Server) findOrWait(
+	admission node.Admission, waiter *writeWaiter, now time.Time,
+) (result submission.ExecutedRequest, isWaiting bool, err error) {
+	if !submission.MayHaveResult(admission) {
+		return result, false, admission.Err
 	}
 	t, request, c := &s.writes, admission.Request, waiter.connection
 	wasBlocked := waiter.heldCost > 0
@@ -115,7 +104,7 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if result, isExecuted := t.recent.find(request.Digest); isExecuted {
+	if result, isExecuted := t.recent.FindRequest(request.Digest); isExecuted {
 		return result, false, nil
 	}
 	if admission.Err != nil {
@@ -126,8 +115,7 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 		waiters[index].requestID = waiter.requestID
 		return result, false, nil
 	}
-	// Operators' revocations have their own part of the request queue, which bounds the small ones well enough.
-	canSubmit := wasBlocked || isExemptRevocation(admission)
+	canSubmit := wasBlocked || submission.IsExemptRevocation(admission)
 	if !canSubmit {
 		if canSubmit, err = t.acquireQuota(waiter, request, now); err != nil {
 			return result, false, err
@@ -138,7 +126,7 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 			return result, false, err
 		}
 		if !s.config.Driver.SubmitRequest(admission.RequestReceived) {
-			return result, false, errNotQueued
+			return result, false, service.ErrNotQueued
 		}
 	}
 	if len(t.waiters) == 0 {
@@ -148,28 +136,11 @@ func (s *Server) findOrWait(admission node.Admission, waiter *writeWaiter, now t
 	return result, true, nil
 }
 
-func isExemptRevocation(admission node.Admission) bool {
-	return admission.Signer.Role == pki.RoleOperator && len(admission.Request.Encoded) <= maxExemptRevocationBytes && admission.Request.IsRevocation()
-}
-
-// chargeWrites charges an admitted request to its signer. Any replica can replay a request, so without the
-// signer's session the connection's identity pays, unless it is revoked and so no longer speaks for its company.
 func (c *Connection) chargeWrites(admission node.Admission, now time.Time) error {
-	payer := admission.Signer
 	c.mutex.Lock()
-	hasSession := c.sessions.hasID(payer.ID)
+	hasSession := c.sessions.hasID(admission.Signer.ID)
 	c.mutex.Unlock()
-	if !hasSession {
-		payer = c.firstIdentity
-		if isRevoked, err := c.server.isReaderRevoked(payer); err != nil || isRevoked {
-			return cmp.Or(err, ErrNoSession)
-		}
-	}
-	// A stolen key that exhausts the operators' rate must not keep them from revoking it.
-	if payer.Role == pki.RoleOperator && isExemptRevocation(admission) {
-		return nil
-	}
-	return c.server.ChargeRequest(payer, len(admission.Request.Writes), now)
+	return submission.ChargeWrites(c.server.node, &c.server.rates, admission, hasSession, c.firstIdentity, now)
 }
 
 // HandleOutcomes takes node.Effects.SignedBlocks and RefusedRequests.
@@ -177,21 +148,21 @@ func (s *Server) HandleOutcomes(blocks []*node.SignedBlock, refused []*operation
 	t := &s.writes
 	for _, block := range blocks {
 		t.mutex.Lock()
-		t.recent.add(block)
+		t.recent.AddBlock(block)
 		t.progressTime = effects.Now
 		t.mutex.Unlock()
 		s.keyHints.queueHints(block.InstalledKeys, effects)
 		for index, request := range block.Results.Requests {
 			for _, waiter := range t.takeWaiters(request.Digest) {
-				waiter.connection.account.writeExecutionTimeNs.Store(effects.Now.UnixNano())
-				waiter.finish(waiter.queueReply(executedRequest{block: block, index: index}, effects), effects)
+				waiter.connection.account.WriteExecutionTimeNs.Store(effects.Now.UnixNano())
+				waiter.finish(waiter.queueReply(submission.ExecutedRequest{Block: block, Index: index}, effects), effects)
 			}
 		}
 	}
 	for _, request := range refused {
 		for _, waiter := range t.takeWaiters(request.Digest) {
 			waiter.connection.chargeRefusedBytes(len(request.Encoded), effects.Now)
-			waiter.finish(errNotQueued, effects)
+			waiter.finish(service.ErrNotQueued, effects)
 		}
 	}
 	s.unblockWrites()
@@ -215,7 +186,7 @@ func (s *Server) HasWaitingWrites() bool {
 // expireWaiters refuses all waiters of a request once the first has waited too long.
 func (s *Server) expireWaiters(effects *Effects) {
 	t := &s.writes
-	if effects.Now.Sub(t.sweepTime).Abs() < writeSweepInterval {
+	if effects.Now.Sub(t.sweepTime).Abs() < submission.SweepInterval {
 		return
 	}
 	t.sweepTime = effects.Now
@@ -223,7 +194,7 @@ func (s *Server) expireWaiters(effects *Effects) {
 	var expired []wire.Digest
 	t.mutex.Lock()
 	for digest, waiters := range t.waiters {
-		if waiters[0].hasExpired(effects.Now) {
+		if submission.HasExpired(waiters[0].connection.account.Account, waiters[0].startTime, effects.Now) {
 			expired = append(expired, digest)
 		}
 	}
@@ -232,29 +203,24 @@ func (s *Server) expireWaiters(effects *Effects) {
 	for _, digest := range expired {
 		for _, waiter := range t.takeWaiters(digest) {
 			waitDuration := effects.Now.Sub(waiter.startTime).Truncate(time.Second)
-			waiter.finish(fmt.Errorf("%w: the write has not executed within %s", errWaitTimeout, waitDuration), effects)
+			waiter.finish(fmt.Errorf("%w: the write has not executed within %s", service.ErrWaitTimeout, waitDuration), effects)
 		}
 	}
 }
 
-func (w writeWaiter) hasExpired(now time.Time) bool {
-	waitDuration := now.Sub(w.startTime)
-	idleDuration := now.Sub(time.Unix(0, w.connection.account.writeExecutionTimeNs.Load()))
-	return min(waitDuration, idleDuration.Abs()) > writeWaitTimeout || waitDuration > maxWriteWait
-}
-
 func (w writeWaiter) finish(refusal error, effects *Effects) {
-	w.connection.observeFrame(FinishedFrame{IsWrite: true, Duration: effects.Now.Sub(w.startTime)}, refusal)
+	w.connection.observeFrame(service.FinishedRequest{IsWrite: true, Duration: effects.Now.Sub(w.startTime)}, refusal)
 	if refusal != nil {
 		w.connection.QueueRefusal(w.requestID, refusal, effects)
 	}
-	if w.connection.account.waitingWriteCost.Release(w.heldCost); w.blockedRequest != nil {
+	if w.connection.account.WaitingWriteCost.Release(w.heldCost); w.blockedRequest != nil {
 		w.connection.account.blockedWriteBytes.Release(len(w.blockedRequest.Encoded))
 		w.connection.releaseWeight(w.blockingWeight)
 	}
 }
 
-func (w writeWaiter) queueReply(result executedRequest, effects *Effects) error {
-	reply := &wire.WriteReply{Proof: result.block.Results.BuildRangeProof(result.index), Signature: result.block.Signature}
-	return w.connection.queueBoundReply(result.block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID, QueueDelayMs: w.queueDelayMs, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
+func (w writeWaiter) queueReply(result submission.ExecutedRequest, effects *Effects) error {
+	reply := &wire.WriteReply{Proof: result.Block.Results.BuildRangeProof(result.Index), Signature: result.Block.Signature}
+	return w.connection.queueBoundReply(result.Block.Epoch, &wire.ReplicaMessage{RequestId: w.requestID,
+		QueueDelayMs: w.queueDelayMs, Body: &wire.ReplicaMessage_WriteReply{WriteReply: reply}}, effects)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/submission"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
 
@@ -26,9 +27,9 @@ func TestWaitingWriteReleasesItsQuotaHoweverItEnds(t *testing.T) {
 			c.requireRefusal(reasonOverloaded)
 		},
 		"expired": func(c *testClient, _ *operation.Request) {
-			c.advanceTime(writeWaitTimeout)
+			c.advanceTime(submission.WaitTimeout)
 			require.Empty(c.t, c.messages)
-			c.advanceTime(writeSweepInterval)
+			c.advanceTime(submission.SweepInterval)
 			c.requireRefusal(reasonTimeout)
 		},
 		"closed": func(c *testClient, request *operation.Request) {
@@ -42,7 +43,7 @@ func TestWaitingWriteReleasesItsQuotaHoweverItEnds(t *testing.T) {
 			client.sendMessage(wrapWrite(request))
 			client.sendMessage(wrapWrite(request))
 			require.Len(t, f.submitted, 1)
-			require.EqualValues(t, computeWaitingCost(request), client.connection.account.waitingWriteCost.used.Load())
+			require.EqualValues(t, submission.ComputeWaitingCost(request), client.connection.account.WaitingWriteCost.GetUsed())
 			endWrite(client, request)
 			require.Empty(t, client.messages)
 			f.requireIdle()
@@ -63,21 +64,6 @@ func TestWriteBeyondLimitIsRefusedAndHoldsNothing(t *testing.T) {
 	client.requireRefusal(reasonOverloaded)
 	require.Empty(t, f.submitted)
 	f.requireIdle()
-}
-
-func TestResultCacheKeepsFirstExecutionAndEvictsOldest(t *testing.T) {
-	f := newFixture(t)
-	repeated, other := f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue))), f.signRequest(f.Companies[0].Operator, buildPut([]byte(testValue)))
-	first := f.executeBlock(repeated)
-	cache := newResultCache(2 * estimateBlockBytes(first))
-	cache.add(first)
-	cache.add(f.executeBlock(repeated))
-	result, _ := cache.find(repeated.Digest)
-	require.Same(t, first, result.block)
-	cache.add(f.executeBlock(other))
-	require.Len(t, cache.blocks, 2)
-	require.Len(t, cache.requests, 1)
-	require.Contains(t, cache.requests, other.Digest)
 }
 
 // The second worker runs within the first one's admission, so a lock held across that would deadlock the test.

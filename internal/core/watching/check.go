@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-var errCheckInProgress = fmt.Errorf("%w: the previous watch_check is not answered yet", frontend.ErrUnavailable)
+var errCheckInProgress = fmt.Errorf("%w: the previous watch_check is not answered yet", service.ErrUnavailable)
 
 type pendingCheck struct{ requestID, fromSequence uint64 }
 
@@ -28,7 +28,7 @@ type checkSummary struct {
 
 // HandleCheck states which subscriptions may have changed since check.FromSequence, as of every block whose writes
 // the replica has confirmed. It returns the reason for a refusal.
-func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effects *frontend.Effects) error {
+func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effects Effects) error {
 	if s.setDigest == nil {
 		s.setDigest = quorum.ComputeWatchSetDigest(slices.Collect(maps.Keys(s.subscriptions)))
 	}
@@ -42,7 +42,7 @@ func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effec
 		return errCheckInProgress
 	}
 	s.tracker.applyQueuedChanges()
-	status := s.buildStatus(check.FromSequence, effects.Now, &s.unauthorized)
+	status := s.buildStatus(check.FromSequence, effects.GetTime(), &s.unauthorized)
 	isDeferred := s.hasJob || len(s.unauthorized) > 0
 	if isDeferred {
 		s.check = &pendingCheck{requestID: requestID, fromSequence: check.FromSequence}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -95,7 +95,8 @@ func TestR6CheckStatesNothingAfterRefusedOrDroppedSubscription(t *testing.T) {
 
 	host = startIdleHost(t)
 	host.quota.Limit, host.setDigest = 0, quorum.ComputeWatchSetDigest([]uint32{0, 1, 2})
-	require.ErrorIs(t, host.subscriber.Subscribe(&wire.Subscribe{Subscription: 2, KeyOrPrefix: testKey}, host.effects.Now), frontend.ErrOverloaded)
+	require.ErrorIs(t, host.subscriber.Subscribe(&wire.Subscribe{Subscription: 2, KeyOrPrefix: testKey},
+		host.effects.Now), service.ErrOverloaded)
 	require.False(t, host.requestStatus(11).HasEqualSet)
 }
 

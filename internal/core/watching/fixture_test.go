@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -19,16 +19,16 @@ import (
 type fixture struct {
 	t                  testing.TB
 	tracker            *Tracker
-	effects            frontend.Effects
+	effects            testEffects
 	sequence           uint64
 	deniedName         string
 	readErr            error
 	authorizationCount int
-	jobs               []func(*frontend.Effects) bool
+	jobs               []func(Effects) bool
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, effects: frontend.Effects{Now: time.Unix(1e9, 0)}, sequence: 9}
+	f := &fixture{t: t, effects: testEffects{Now: time.Unix(1e9, 0)}, sequence: 9}
 	f.tracker = NewTracker(f, func() {})
 	f.executeBlock(node.Changes{SkippedSequence: 10})
 	f.runRound()
@@ -71,7 +71,7 @@ type testHost struct {
 	*fixture
 	subscriber *Subscriber
 	identity   membership.Identity
-	quota      frontend.Quota
+	quota      accounting.Quota
 	setDigest  []byte
 	hintCount  int
 	lastHints  *wire.Hints
@@ -79,20 +79,20 @@ type testHost struct {
 }
 
 func (h *testHost) GetIdentity(uint32, time.Time) *membership.Identity { return &h.identity }
-func (h *testHost) GetSubscriptionQuota() *frontend.Quota              { return &h.quota }
-func (h *testHost) SubmitJob(job func(*frontend.Effects) bool)         { h.jobs = append(h.jobs, job) }
+func (h *testHost) GetSubscriptionQuota() *accounting.Quota            { return &h.quota }
+func (h *testHost) SubmitJob(job func(Effects) bool)                   { h.jobs = append(h.jobs, job) }
 
-func (h *testHost) QueueHints(hints *wire.Hints, _ *frontend.Effects) {
+func (h *testHost) QueueHints(hints *wire.Hints, _ Effects) {
 	h.hintCount, h.lastHints = h.hintCount+1, hints
 }
 
-func (h *testHost) QueueWatchStatus(_ uint64, status *wire.WatchStatus, _ *frontend.Effects) {
+func (h *testHost) QueueWatchStatus(_ uint64, status *wire.WatchStatus, _ Effects) {
 	h.lastStatus = status
 }
 
 // addHost gives each subscription its index in names as its ID, and spreads them over 20 sessions.
 func (f *fixture) addHost(names ...string) *testHost {
-	host := &testHost{fixture: f, quota: frontend.Quota{Limit: math.MaxInt32}}
+	host := &testHost{fixture: f, quota: accounting.Quota{Limit: math.MaxInt32}}
 	host.subscriber, host.identity.NotAfter = f.tracker.NewSubscriber(host), f.effects.Now.Add(time.Hour)
 	var ids []uint32
 	for id := range uint32(len(names)) {
@@ -122,3 +122,7 @@ func (h *testHost) requireLastChanges(fromSequence uint64, expected map[uint32]u
 	}
 	require.Equal(h.t, expected, listed)
 }
+
+type testEffects struct{ Now time.Time }
+
+func (e *testEffects) GetTime() time.Time { return e.Now }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -30,7 +29,7 @@ const (
 )
 
 // RunRound queues the hints that are due, and reports whether another round must follow without a request.
-func (t *Tracker) RunRound(effects *frontend.Effects) (hasDelayedHints bool) {
+func (t *Tracker) RunRound(effects Effects) (hasDelayedHints bool) {
 	var due []*Subscriber
 	t.mutex.Lock()
 	t.applyQueuedChanges()
@@ -38,20 +37,21 @@ func (t *Tracker) RunRound(effects *frontend.Effects) (hasDelayedHints bool) {
 	t.delayedCount = 0
 	spreadCount := 0
 	t.waitingSubscribers = slices.DeleteFunc(t.waitingSubscribers, func(owner *Subscriber) bool {
-		owner.isWaiting = owner.pacer.GetDelay(effects.Now) > 0 || (owner.isSpread && spreadCount == maxRoundSubscriberCount)
+		owner.isWaiting = owner.pacer.GetDelay(effects.GetTime()) > 0 ||
+			(owner.isSpread && spreadCount == maxRoundSubscriberCount)
 		if !owner.isWaiting {
-			due, owner.roundTime = append(due, owner), effects.Now
+			due, owner.roundTime = append(due, owner), effects.GetTime()
 			if owner.isSpread {
 				spreadCount++
 			}
-		} else if effects.Now.Sub(owner.roundTime) <= quorum.MaxWatchReadInterval { // A rare change slows no later hint.
-			t.delayedCount++
+		} else if effects.GetTime().Sub(owner.roundTime) <= quorum.MaxWatchReadInterval {
+			t.delayedCount++ // A rare change slows no later hint.
 		}
 		return !owner.isWaiting
 	})
 	for index, owner := range due { // Unequal intervals keep the connections that watch a hot key from being due together.
 		owner.pacer.Interval = interval - interval/4*time.Duration(index)/time.Duration(len(due))
-		owner.pacer.RecordEvent(effects.Now)
+		owner.pacer.RecordEvent(effects.GetTime())
 	}
 	hasDelayedHints = len(t.waitingSubscribers) > 0
 	t.mutex.Unlock()
@@ -61,12 +61,13 @@ func (t *Tracker) RunRound(effects *frontend.Effects) (hasDelayedHints bool) {
 	return hasDelayedHints
 }
 
-// sendHints leaves the subscriptions that must be authorized to the front end's workers, where the subscriber pays for that.
-func (s *Subscriber) sendHints(effects *frontend.Effects) {
+// sendHints leaves the subscriptions that must be authorized to the workers, where the subscriber pays for that.
+func (s *Subscriber) sendHints(effects Effects) {
 	s.tracker.mutex.Lock()
 	hints := s.newHints()
 	for _, entry := range slices.Backward(s.pending) {
-		if entry.isAuthorized && effects.Now.UnixNano() < entry.verdictExpiryNs || s.tracker.isStillAuthorized(entry, effects.Now) {
+		if entry.isAuthorized && effects.GetTime().UnixNano() < entry.verdictExpiryNs ||
+			s.tracker.isStillAuthorized(entry, effects.GetTime()) {
 			entry.appendHint(hints)
 			entry.moveTo(&entry.topic.idle)
 		} else {
@@ -115,16 +116,16 @@ func (s *subscription) appendHint(hints *wire.Hints) {
 }
 
 // runAuthorizationTurn authorizes some subscriptions and sends their hints. After the last one it answers the check that waits.
-func (s *Subscriber) runAuthorizationTurn(effects *frontend.Effects) (isUnfinished bool) {
+func (s *Subscriber) runAuthorizationTurn(effects Effects) (isUnfinished bool) {
 	s.tracker.mutex.Lock()
 	hints := s.newHints()
 	for workCount := int64(0); workCount < maxAuthorizationTurnWork && len(s.unauthorized) > 0; {
-		workCount += s.authorizeSubscription(s.unauthorized[len(s.unauthorized)-1], hints, effects.Now)
+		workCount += s.authorizeSubscription(s.unauthorized[len(s.unauthorized)-1], hints, effects.GetTime())
 	}
 	var status *wire.WatchStatus
 	check := s.check
 	if isUnfinished = len(s.unauthorized) > 0; !isUnfinished && check != nil {
-		status, s.check = s.buildStatus(check.fromSequence, effects.Now, nil), nil
+		status, s.check = s.buildStatus(check.fromSequence, effects.GetTime(), nil), nil
 	}
 	s.hasJob = isUnfinished
 	s.tracker.mutex.Unlock() // A binding takes a signature.
@@ -141,14 +142,15 @@ func (s *Subscriber) runAuthorizationTurn(effects *frontend.Effects) (isUnfinish
 func (s *Subscriber) authorizeSubscription(entry *subscription, hints *wire.Hints, now time.Time) (workCount int64) {
 	t := s.tracker
 	entry.moveTo(&entry.topic.idle)
+	reader := entry.reader
 	t.mutex.Unlock()
 	query := &wire.Query{Kind: &wire.Query_Changes{Changes: &wire.ChangesQuery{KeyOrPrefix: entry.topic.keyOrPrefix, IsStart: true}}}
-	answer, err := t.node.Read(entry.reader, query, mvcc.Latest, true)
+	answer, err := t.node.Read(reader, query, mvcc.Latest, true)
 	var result wire.QueryResult
 	isAuthorized := err == nil && result.UnmarshalVTUnsafe(answer.Result) == nil && result.Code == wire.Code_CODE_OK
 	t.mutex.Lock()
 	switch entry.isAuthorized = false; {
-	case s.subscriptions[entry.id] != entry || now.After(entry.reader.NotAfter):
+	case s.subscriptions[entry.id] != entry || entry.reader != reader || now.After(reader.NotAfter):
 	case errors.Is(err, node.ErrReadHeld): // An epoch hand-over is brief.
 		t.markPending(entry)
 		t.requestRound()

@@ -1,12 +1,16 @@
 package watching
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/accounting"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -14,20 +18,25 @@ import (
 
 const maxSubscriptionBytesPerConnection = 16 << 20
 
-// Connection is a part of *frontend.Connection, which documents the methods.
+// Effects is the caller's state of one turn. The tracker takes the time from it, and passes it on to the Connection.
+type Effects interface{ GetTime() time.Time }
+
+// Connection is a host's channel. The tracker holds no lock while it calls the last three methods.
 type Connection interface {
+	// GetIdentity returns nil for a session that is not open.
 	GetIdentity(session uint32, now time.Time) *membership.Identity
-	GetSubscriptionQuota() *frontend.Quota
-	SubmitJob(runTurn func(effects *frontend.Effects) (isUnfinished bool))
-	QueueHints(hints *wire.Hints, effects *frontend.Effects)
-	QueueWatchStatus(requestID uint64, status *wire.WatchStatus, effects *frontend.Effects)
+	GetSubscriptionQuota() *accounting.Quota
+	// SubmitJob has workers call runTurn, in the share of the channel's account, until it returns false.
+	SubmitJob(runTurn func(effects Effects) (isUnfinished bool))
+	QueueHints(hints *wire.Hints, effects Effects)
+	QueueWatchStatus(requestID uint64, status *wire.WatchStatus, effects Effects)
 }
 
 // Subscriber holds the subscriptions of one connection. Calls of its methods must not overlap.
 type Subscriber struct {
 	tracker    *Tracker
 	connection Connection
-	quota      frontend.Quota
+	quota      accounting.Quota
 	bySession  map[uint32]map[*subscription]struct{}
 	// setDigest is nil after a change of subscriptions.
 	setDigest []byte
@@ -54,9 +63,9 @@ type subscription struct {
 	subscriber  *Subscriber
 	topic       *topic
 	id, session uint32
-	reader      *membership.Identity
 
 	// Tracker.mutex guards these.
+	reader    *membership.Identity
 	list      *subscriptionList
 	listIndex int
 	// firstSequence was executed at the first successful authorization, so it covers the time before the subscription.
@@ -107,7 +116,7 @@ func (s *subscription) moveTo(list *subscriptionList) {
 func (t *Tracker) NewSubscriber(connection Connection) *Subscriber {
 	return &Subscriber{
 		tracker: t, connection: connection, subscriptions: map[uint32]*subscription{}, bySession: map[uint32]map[*subscription]struct{}{},
-		quota: frontend.Quota{Limit: maxSubscriptionBytesPerConnection, Parent: connection.GetSubscriptionQuota()},
+		quota: accounting.Quota{Limit: maxSubscriptionBytesPerConnection, Parent: connection.GetSubscriptionQuota()},
 		pacer: quorum.Pacer{BurstCount: hintBurstCount},
 	}
 }
@@ -116,20 +125,20 @@ func (t *Tracker) NewSubscriber(connection Connection) *Subscriber {
 func (s *Subscriber) Subscribe(request *wire.Subscribe, now time.Time) error {
 	reader := s.connection.GetIdentity(request.GetSession(), now)
 	if reader == nil {
-		return frontend.ErrNoSession
+		return service.ErrNoSession
 	}
 	if len(request.GetKeyOrPrefix()) > wire.MaxKeyBytes+1 {
-		return fmt.Errorf("%w: key_or_prefix has %d bytes, limit %d", frontend.ErrInvalidMessage, len(request.KeyOrPrefix), wire.MaxKeyBytes+1)
+		return fmt.Errorf("%w: key_or_prefix has %d bytes, limit %d", service.ErrInvalidMessage, len(request.KeyOrPrefix),
+			wire.MaxKeyBytes+1)
 	}
 	s.Unsubscribe(request.GetSubscription())
-	if len(s.subscriptions) >= wire.MaxSubscriptionsPerConnection || !s.quota.Acquire(frontend.SubscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
-		return fmt.Errorf("%w: too many subscriptions", frontend.ErrOverloaded)
+	if len(s.subscriptions) >= wire.MaxSubscriptionsPerConnection ||
+		!s.quota.Acquire(accounting.SubscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
+		return fmt.Errorf("%w: too many subscriptions", service.ErrOverloaded)
 	}
 	t, entry := s.tracker, &subscription{subscriber: s, id: request.GetSubscription(), session: request.GetSession(), reader: reader}
-	if s.bySession[entry.session] == nil {
-		s.bySession[entry.session] = map[*subscription]struct{}{}
-	}
-	s.bySession[entry.session][entry], s.setDigest = struct{}{}, nil
+	s.addToSession(entry)
+	s.setDigest = nil
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	entry.topic, s.subscriptions[entry.id] = t.acquireTopic(request.GetKeyOrPrefix()), entry
@@ -137,6 +146,33 @@ func (s *Subscriber) Subscribe(request *wire.Subscribe, now time.Time) error {
 	t.requestRound()
 	return nil
 }
+
+func (s *Subscriber) addToSession(entry *subscription) {
+	if s.bySession[entry.session] == nil {
+		s.bySession[entry.session] = map[*subscription]struct{}{}
+	}
+	s.bySession[entry.session][entry] = struct{}{}
+}
+
+// MoveSession gives the subscriptions of previous to session, whose identity is reader. They are authorized again, and
+// repeat no hint.
+func (s *Subscriber) MoveSession(previous, session uint32, reader *membership.Identity) {
+	moved := slices.SortedFunc(maps.Keys(s.bySession[previous]), func(first, second *subscription) int {
+		return cmp.Compare(first.id, second.id)
+	})
+	delete(s.bySession, previous)
+	s.tracker.mutex.Lock()
+	defer s.tracker.mutex.Unlock()
+	for _, entry := range moved {
+		entry.session, entry.reader, entry.isAuthorized = session, reader, false
+		s.addToSession(entry)
+		s.tracker.markPending(entry)
+		s.tracker.requestRound()
+	}
+}
+
+// HasSession reports whether session has a subscription.
+func (s *Subscriber) HasSession(session uint32) bool { return len(s.bySession[session]) > 0 }
 
 // Unsubscribe ignores an unknown id.
 func (s *Subscriber) Unsubscribe(id uint32) {
@@ -148,7 +184,7 @@ func (s *Subscriber) Unsubscribe(id uint32) {
 		delete(s.bySession, entry.session)
 	}
 	s.setDigest = nil
-	s.quota.Release(frontend.SubscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
+	s.quota.Release(accounting.SubscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
 	s.tracker.mutex.Lock()
 	defer s.tracker.mutex.Unlock()
 	delete(s.subscriptions, id)
@@ -158,8 +194,22 @@ func (s *Subscriber) Unsubscribe(id uint32) {
 
 // UnsubscribeSession removes every subscription of session.
 func (s *Subscriber) UnsubscribeSession(session uint32) {
-	for entry := range s.bySession[session] {
-		s.Unsubscribe(entry.id)
+	s.unsubscribeInOrder(func(yield func(uint32) bool) {
+		for entry := range s.bySession[session] {
+			if !yield(entry.id) {
+				return
+			}
+		}
+	})
+}
+
+// UnsubscribeAll removes every subscription.
+func (s *Subscriber) UnsubscribeAll() { s.unsubscribeInOrder(maps.Keys(s.subscriptions)) }
+
+// unsubscribeInOrder replaces the random order of a map with one that the simulator can repeat.
+func (s *Subscriber) unsubscribeInOrder(ids iter.Seq[uint32]) {
+	for _, id := range slices.Sorted(ids) {
+		s.Unsubscribe(id)
 	}
 }
 

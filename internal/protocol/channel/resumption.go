@@ -37,22 +37,26 @@ func DeriveResumptionKey(clusterID wire.Digest, privateKey crypto.Signer) (*Resu
 }
 
 // computeMAC requires a host key of the size of an Ed25519 key.
-func (k *ResumptionKey) computeMAC(members *membership.MemberList, message *wire.OpenSession, session []byte) []byte {
-	chainDigest, mac := membership.ComputeChainDigest(message.Chain), hmac.New(sha256.New, k.secret)
-	for _, field := range [][]byte{members.Digest[:], chainDigest[:], message.Host.PublicKey, session} {
+func (k *ResumptionKey) computeMAC(
+	members *membership.MemberList, chain *wire.CertificateChain, hostKey, session []byte,
+) []byte {
+	chainDigest, mac := membership.ComputeChainDigest(chain), hmac.New(sha256.New, k.secret)
+	for _, field := range [][]byte{members.Digest[:], chainDigest[:], hostKey, session} {
 		mac.Write(field)
 	}
 	return mac.Sum(nil)
 }
 
-// IssueToken returns the token for a message that VerifySession has accepted as identity, or nil if
+// IssueToken returns the token for a session proof that the replica has accepted as identity, or nil if
 // members is too old to name that identity's company.
-func (k *ResumptionKey) IssueToken(members *membership.MemberList, message *wire.OpenSession, identity *membership.Identity) []byte {
+func (k *ResumptionKey) IssueToken(
+	members *membership.MemberList, chain *wire.CertificateChain, hostKey []byte, identity *membership.Identity,
+) []byte {
 	if identity.Member >= members.GetMemberCount() {
 		return nil
 	}
 	session := wire.Encode(&wire.ResumedSession{Signer: members.EncodeIdentity(identity), PublicKey: identity.PublicKey})
-	return append(k.computeMAC(members, message, session), session...)
+	return append(k.computeMAC(members, chain, hostKey, session), session...)
 }
 
 // ResumeSession is VerifySession for a message with a token that key issued under members. It returns
@@ -60,17 +64,25 @@ func (k *ResumptionKey) IssueToken(members *membership.MemberList, message *wire
 func (e Exporter) ResumeSession(
 	key *ResumptionKey, members *membership.MemberList, verifier *signature.Verifier, message *wire.OpenSession, now time.Time,
 ) *membership.Identity {
-	token := message.GetResumptionToken()
-	if len(token) < sha256.Size || len(message.Host.GetPublicKey()) != signature.Ed25519KeySize {
-		return nil
-	}
-	var session wire.ResumedSession
-	if !hmac.Equal(token[:sha256.Size], key.computeMAC(members, message, token[sha256.Size:])) || session.UnmarshalVT(token[sha256.Size:]) != nil {
-		return nil
-	}
-	identity := members.DecodeIdentity(session.Signer, session.PublicKey)
-	if identity == nil || identity.CheckValidity(now) != nil || !e.verifyHost(key.clusterID, verifier, message.Host) {
+	identity := key.OpenToken(members, message.GetChain(), message.GetHost().GetPublicKey(), message.GetResumptionToken())
+	if identity == nil || identity.CheckValidity(now) != nil || !e.VerifyHost(key.clusterID, verifier, message.Host) {
 		return nil
 	}
 	return identity
+}
+
+// OpenToken returns the identity of a token that k issued for these arguments, or nil. The caller checks the identity's
+// validity, and that the holder of hostKey is at the other end.
+func (k *ResumptionKey) OpenToken(
+	members *membership.MemberList, chain *wire.CertificateChain, hostKey, token []byte,
+) *membership.Identity {
+	if len(token) < sha256.Size || len(hostKey) != signature.Ed25519KeySize {
+		return nil
+	}
+	var session wire.ResumedSession
+	mac, encoded := token[:sha256.Size], token[sha256.Size:]
+	if !hmac.Equal(mac, k.computeMAC(members, chain, hostKey, encoded)) || session.UnmarshalVT(encoded) != nil {
+		return nil
+	}
+	return members.DecodeIdentity(session.Signer, session.PublicKey)
 }

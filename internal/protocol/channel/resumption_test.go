@@ -28,7 +28,7 @@ func TestTokenResumesOnlyItsOwnSessionAtItsOwnReplica(t *testing.T) {
 	opening := &wire.OpenSession{Chain: company.Operator.Chain, Signature: EndorseHostKey(clusterID, company.Operator.Credential, hostKey.GetPublicKey()), Host: first.SignConnection(clusterID, hostKey)}
 	identity, err := first.VerifySession(clusterID, members, nil, opening, time.Now())
 	require.NoError(t, err)
-	token := deriveTestKey(t, clusterID, enrollment).IssueToken(members, opening, identity)
+	token := deriveTestKey(t, clusterID, enrollment).IssueToken(members, opening.Chain, opening.Host.PublicKey, identity)
 	laterMembers, err := members.BuildNextList(members.Members)
 	require.NoError(t, err)
 
@@ -76,7 +76,8 @@ func BenchmarkOpenSession(b *testing.B) {
 		messages[index] = &wire.OpenSession{Chain: workload.Chain, Signature: EndorseHostKey(clusterID, workload.Credential, hostKey.GetPublicKey()), Host: conn.SignConnection(clusterID, hostKey)}
 		identity, err := conn.VerifySession(clusterID, chains, verifier, messages[index], time.Now())
 		require.NoError(b, err)
-		messages[index].ResumptionToken = key.IssueToken(members, messages[index], identity)
+		messages[index].ResumptionToken = key.IssueToken(members, messages[index].Chain, messages[index].Host.PublicKey,
+			identity)
 	}
 	b.Run("verify", func(b *testing.B) {
 		for index := 0; b.Loop(); index++ {
@@ -107,7 +108,8 @@ func BenchmarkSessionMemory(b *testing.B) {
 		message := &wire.OpenSession{Chain: workload.Chain, Signature: EndorseHostKey(clusterID, workload.Credential, hostKey.GetPublicKey()), Host: host}
 		identity, err := conn.VerifySession(clusterID, chains, verifier, message, time.Now())
 		require.NoError(b, err)
-		sessions[uint32(len(sessions))], tokenBytes = identity, len(key.IssueToken(members, message, identity))
+		sessions[uint32(len(sessions))], tokenBytes = identity,
+			len(key.IssueToken(members, message.Chain, message.Host.PublicKey, identity))
 	}
 	runtime.GC()
 	runtime.ReadMemStats(&after)

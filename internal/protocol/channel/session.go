@@ -27,11 +27,12 @@ type Exporter []byte
 // EndorseHostKey returns a session's signature on the key of its host (R1). Each session signs that key
 // once, and the key signs each connection once, so a reconnect costs one signature for any number of sessions.
 func EndorseHostKey(clusterID wire.Digest, session membership.Credential, hostKey []byte) []byte {
-	return session.Signer.Sign(buildEndorsementBytes(clusterID, session.Chain, hostKey))
+	return session.Signer.Sign(BuildEndorsementBytes(clusterID, session.Chain, hostKey))
 }
 
-// buildEndorsementBytes covers chain, or a stolen host key would also act under each later certificate of the same key.
-func buildEndorsementBytes(clusterID wire.Digest, chain *wire.CertificateChain, hostKey []byte) []byte {
+// BuildEndorsementBytes returns what a session signs. It covers chain, or a stolen host key would also
+// act under each later certificate of the same key.
+func BuildEndorsementBytes(clusterID wire.Digest, chain *wire.CertificateChain, hostKey []byte) []byte {
 	chainDigest := membership.ComputeChainDigest(chain)
 	return wire.BuildSignedBytes(sessionDomain, clusterID, chainDigest[:], hostKey)
 }
@@ -57,15 +58,16 @@ func (e Exporter) VerifySession(
 	if err != nil {
 		return nil, err
 	}
-	hostKey := message.Host.GetPublicKey()
-	if len(hostKey) != signature.Ed25519KeySize ||
-		!verifier.Verify(identity.PublicKey, buildEndorsementBytes(clusterID, message.Chain, hostKey), message.Signature) ||
-		!e.verifyHost(clusterID, verifier, message.Host) {
+	endorsement := BuildEndorsementBytes(clusterID, message.Chain, message.Host.GetPublicKey())
+	if !verifier.Verify(identity.PublicKey, endorsement, message.Signature) ||
+		!e.VerifyHost(clusterID, verifier, message.Host) {
 		return nil, fmt.Errorf("%w: id=%s", ErrInvalidSession, identity.ID)
 	}
 	return identity, nil
 }
 
-func (e Exporter) verifyHost(clusterID wire.Digest, verifier *signature.Verifier, proof *wire.HostProof) bool {
-	return verifier.Verify(proof.GetPublicKey(), wire.BuildSignedBytes(hostDomain, clusterID, e), proof.GetSignature())
+// VerifyHost reports whether proof is an Ed25519 key's signature on this connection. verifier may be nil.
+func (e Exporter) VerifyHost(clusterID wire.Digest, verifier *signature.Verifier, proof *wire.HostProof) bool {
+	return len(proof.GetPublicKey()) == signature.Ed25519KeySize &&
+		verifier.Verify(proof.GetPublicKey(), wire.BuildSignedBytes(hostDomain, clusterID, e), proof.GetSignature())
 }

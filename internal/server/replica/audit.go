@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/storage/auditlog"
@@ -43,11 +43,13 @@ func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS, 
 func (c *clientConn) authorizeSession(session, permission uint32) (*membership.Identity, error) {
 	reader := c.GetIdentity(session, time.Now())
 	if reader == nil {
-		return nil, frontend.ErrNoSession
+		return nil, service.ErrNoSession
 	}
-	result, err := c.replica.frontend.ReadLocally(reader, &wire.Query{Kind: &wire.Query_Permissions{Permissions: &wire.PermissionsQuery{}}})
+	result, err := service.ReadLocally(c.replica.node, reader,
+		&wire.Query{Kind: &wire.Query_Permissions{Permissions: &wire.PermissionsQuery{}}})
 	if err == nil && result.Permissions&permission == 0 {
-		err = fmt.Errorf("%w: only an admitted operator, or a grantee of audit or backup, may read audit logs or backups", frontend.ErrSessionNotAdmitted)
+		err = fmt.Errorf("%w: only an admitted operator, or a grantee of audit or backup, may read audit logs or backups",
+			service.ErrSessionNotAdmitted)
 	}
 	return reader, err
 }
@@ -65,14 +67,14 @@ func (c *clientConn) handleAuditFetch(requestID uint64, request *wire.AuditFetch
 	fetchCount := &server.auditFetchCounts[reader.Member]
 	if fetchCount.Add(1) > maxAuditFetchesPerCompany {
 		fetchCount.Add(-1)
-		return fmt.Errorf("%w: too many audit fetches", frontend.ErrOverloaded)
+		return fmt.Errorf("%w: too many audit fetches", service.ErrOverloaded)
 	}
 	company, request := server.node.GetServingState().Members.Members[reader.Member].Name, request.CloneVT()
 	go func() {
 		page, err := server.audit.Fetch(c.server.ctx, company, request)
 		fetchCount.Add(-1)
 		if errors.Is(err, auditlog.ErrUnavailable) {
-			err = fmt.Errorf("%w: %w", frontend.ErrUnavailable, err)
+			err = fmt.Errorf("%w: %w", service.ErrUnavailable, err)
 		}
 		c.sendReply(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_AuditPage{AuditPage: page}}, err)
 	}()

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -24,7 +24,8 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 		return err
 	}
 	if request.Part != nil && reader.Member != server.self {
-		return fmt.Errorf("%w: the content of a backup is for the operators of this replica's company", frontend.ErrSessionNotAdmitted)
+		return fmt.Errorf("%w: the content of a backup is for the operators of this replica's company",
+			service.ErrSessionNotAdmitted)
 	}
 	serving := server.node.GetServingState()
 	digest, err := serving.RequestedCheckpoints.GetDigest(reader.Member, request.Sequence)
@@ -52,12 +53,12 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 func (c *clientConn) startBackupRead(requestID uint64, snapshot *mvcc.Snapshot, part int) error {
 	if chunkCount := snapshot.GetChunkCount(); part < 0 || part > chunkCount {
 		snapshot.Release()
-		return fmt.Errorf("%w: part=%d chunk_count=%d", frontend.ErrInvalidMessage, part, chunkCount)
+		return fmt.Errorf("%w: part=%d chunk_count=%d", service.ErrInvalidMessage, part, chunkCount)
 	}
 	if c.replica.backupReadCount.Add(1) > wire.MaxBackupReadCount {
 		c.replica.backupReadCount.Add(-1)
 		snapshot.Release()
-		return fmt.Errorf("%w: too many reads of a backup", frontend.ErrOverloaded)
+		return fmt.Errorf("%w: too many reads of a backup", service.ErrOverloaded)
 	}
 	go func() {
 		data, err := snapshot.ReadManifest(), error(nil)

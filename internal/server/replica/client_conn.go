@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -51,7 +52,7 @@ func (c *clientConn) HandleRequest(message *wire.ClientMessage, effects *fronten
 	case *wire.ClientMessage_BackupFetch:
 		return c.handleBackupFetch(message.RequestId, body.BackupFetch)
 	default:
-		return fmt.Errorf("%w: it has no known body", frontend.ErrInvalidMessage)
+		return fmt.Errorf("%w: it has no known body", service.ErrInvalidMessage)
 	}
 }
 

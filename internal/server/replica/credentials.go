@@ -9,8 +9,8 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -30,7 +30,7 @@ const (
 
 // channelCredentials are the keys that bind connections. They exist only in memory.
 type channelCredentials struct {
-	frontend.Credentials
+	service.Credentials
 	certificate *tls.Certificate
 	notBefore   time.Time
 	issueTime   time.Time
@@ -113,7 +113,8 @@ func (r *replica) obtainCredentials(ctx context.Context) (credentials *channelCr
 		}
 		credentials = &channelCredentials{
 			// Of the two certificates, the channel's expires first and the signing key's begins last.
-			Credentials: frontend.Credentials{Channel: certified.Credential, PeerSigning: signing.Credential, NotAfter: certified.Identity.NotAfter},
+			Credentials: service.Credentials{Channel: certified.Credential, PeerSigning: signing.Credential,
+				NotAfter: certified.Identity.NotAfter},
 			certificate: transport.NewCertificate(privateKey, certified.Chain),
 			notBefore:   signing.Identity.NotBefore,
 			issueTime:   time.Now(),

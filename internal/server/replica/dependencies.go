@@ -5,8 +5,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,7 +20,7 @@ type Node interface {
 	Close()
 
 	// The goroutines of connections call these concurrently.
-	frontend.Node
+	service.Node
 	DecodeMessage(member int, message *wire.PeerMessage) (node.MessageReceived, error)
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -175,7 +175,8 @@ func (f *fixture) issueCredentials(member int) *channelCredentials {
 	company := f.cluster.Companies[member]
 	key, peerSigning := company.Issue(pki.RoleReplicaChannel, "", time.Now()), company.Issue(pki.RoleReplicaSigning, "", time.Now())
 	return &channelCredentials{
-		Credentials: frontend.Credentials{Channel: key.Credential, PeerSigning: peerSigning.Credential, NotAfter: key.Identity.NotAfter},
+		Credentials: service.Credentials{Channel: key.Credential, PeerSigning: peerSigning.Credential,
+			NotAfter: key.Identity.NotAfter},
 		certificate: transport.NewCertificate(key.PrivateKey, key.Chain),
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -56,7 +57,7 @@ func (r *replica) openFrontend() {
 	pool.server = r.frontend
 }
 
-func (d *frontendDriver) GetCredentials() *frontend.Credentials {
+func (d *frontendDriver) GetCredentials() *service.Credentials {
 	return &d.credentials.Load().Credentials
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
@@ -123,7 +124,7 @@ func (s *linkServer) serveLink(conn *transport.Conn, onAuthenticated func()) {
 
 // checkGateway lets an embedded gateway's link outlast its channel certificate, so that a rotation needs no handshake. A link carries no authority.
 func (s *linkServer) checkGateway(identity *membership.Identity) error {
-	if s.frontend.IsRevoked(identity) {
+	if isRevoked, _ := service.IsRevoked(s.node, identity); isRevoked {
 		return fmt.Errorf("%w: id=%s", state.ErrRevoked, identity.ID)
 	}
 	// A removed replica still tells the hosts of its own gateway the member list (R7).

@@ -12,7 +12,8 @@ import (
 // buildResumption returns a proof that only its token can make valid.
 func (c *testClient) buildResumption(session uint32, key pkitest.Key) *wire.ClientMessage {
 	proof := c.signSession(session, key)
-	proof.Signature, proof.ResumptionToken = nil, c.resumptionKey.IssueToken(c.genesis.Epoch.MemberList, proof, key.Identity)
+	proof.Signature, proof.ResumptionToken = nil,
+		c.resumptionKey.IssueToken(c.genesis.Epoch.MemberList, proof.Chain, proof.Host.PublicKey, key.Identity)
 	return &wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: proof}}
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -23,7 +23,7 @@ func newRequestMetrics() *requestMetrics {
 		"Time that a frame of reads or writes waits for its reply, by the sender's company.", "company", "kind", "outcome")}
 }
 
-func (m *requestMetrics) observeFrame(members *membership.MemberList, frame frontend.FinishedFrame) {
+func (m *requestMetrics) observeFrame(members *membership.MemberList, frame service.FinishedRequest) {
 	if frame.Member >= members.GetMemberCount() {
 		return
 	}
@@ -43,14 +43,14 @@ func (m *requestMetrics) observeFrame(members *membership.MemberList, frame fron
 	(*answered.Load()).Observe(seconds)
 }
 
-func (r *replica) observeFrame(frame frontend.FinishedFrame) {
+func (r *replica) observeFrame(frame service.FinishedRequest) {
 	r.monitor.requests.observeFrame(r.node.GetServingState().Members, frame)
 }
 
 // collectQuota reports only this replica's company, as a quota query does.
 func (c statusCollector) collectQuota(sink metricSink) {
 	query := &wire.Query{Kind: &wire.Query_Quota{Quota: &wire.QuotaQuery{}}}
-	result, err := c.frontend.ReadLocally(&membership.Identity{Member: c.self}, query)
+	result, err := service.ReadLocally(c.node, &membership.Identity{Member: c.self}, query)
 	usage := result.GetQuota()
 	if err != nil || usage == nil { // The replica does not serve.
 		return

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/buildinfo"
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -69,7 +69,7 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 	}
 	r.addHealth(report, status, now)
 	r.addAuditStatus(report)
-	if errors.Is(servingErr, frontend.ErrCertificateExpired) {
+	if errors.Is(servingErr, service.ErrCertificateExpired) {
 		report.Alarms = append(report.Alarms, servingErr.Error())
 	}
 	for member, peer := range status.Peers {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -113,11 +113,12 @@ func (s *Simulation) registerSigningKey(key pkitest.Key, generation uint64) node
 
 // issueBinding certifies a channel key and a memory-only signing key. Peer connections have no
 // exporter value, so it builds the value that membership.VerifyBinding would return.
-func (s *Simulation) issueBinding(owner *company) (*membership.Binding, *frontend.Credentials) {
+func (s *Simulation) issueBinding(owner *company) (*membership.Binding, *service.Credentials) {
 	now := s.readCompanyClock(owner)
 	channel, signing := owner.Issue(pki.RoleReplicaChannel, "", now), owner.Issue(pki.RoleReplicaSigning, "", now)
 	return &membership.Binding{Member: owner.Index, Channel: channel.Identity, Signing: signing.Identity, NotAfter: channel.Identity.NotAfter},
-		&frontend.Credentials{Channel: channel.Credential, PeerSigning: signing.Credential, NotAfter: channel.Identity.NotAfter}
+		&service.Credentials{Channel: channel.Credential, PeerSigning: signing.Credential,
+			NotAfter: channel.Identity.NotAfter}
 }
 
 // startMachine starts a process as soon as the issuer answers, unless one is running.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -22,7 +23,7 @@ const connectionLimit = 1 << 12
 type server struct {
 	cpu
 	frontend    *frontend.Server
-	credentials *frontend.Credentials
+	credentials *service.Credentials
 	// worker also collects the effects of the readers and timers, which share its core.
 	worker frontend.Worker
 
@@ -111,7 +112,7 @@ func (p *process) scheduleHintRound() {
 	})
 }
 
-func (p *process) GetCredentials() *frontend.Credentials { return p.credentials }
+func (p *process) GetCredentials() *service.Credentials { return p.credentials }
 
 func (p *process) SubmitRequest(event node.RequestReceived) bool {
 	s := p.simulation
@@ -213,7 +214,7 @@ func (c *clientConnection) HandleSessionClosed(uint32) {}
 func (c *clientConnection) HandleRequest(message *wire.ClientMessage, effects *frontend.Effects) error {
 	watches := c.socket.owner.watches
 	if watches == nil || message.GetSubscribe() == nil {
-		return frontend.ErrUnavailable // Statuses, checks of watches, audit logs and backups are internal/server/replica's.
+		return service.ErrUnavailable // Statuses, checks of watches, audit logs and backups are internal/server/replica's.
 	}
 	if c.subscriber == nil {
 		c.subscriber = watches.NewSubscriber(c.Connection)

@@ -76,8 +76,9 @@ var requestPathMutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestW3ReplyNeedsSignatureOfActiveKey", "retired_key at .*the receipt of"}},
 	},
 	{
-		name:      "session_without_its_key",
-		edits:     []edit{{"internal/protocol/channel/session.go", "!verifier.Verify(identity.PublicKey, buildEndorsementBytes(clusterID, message.Chain, hostKey), message.Signature) ||", ""}},
+		name: "session_without_its_key",
+		edits: []edit{{"internal/protocol/channel/session.go",
+			"!verifier.Verify(identity.PublicKey, endorsement, message.Signature) ||", "endorsement == nil ||"}},
 		detectors: []detector{{simulatorPackage, "TestR1SessionNeedsPrivateKeyOfItsCertificate", "R1 violated"}},
 	},
 	{

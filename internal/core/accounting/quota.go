@@ -1,4 +1,4 @@
-package frontend
+package accounting
 
 import "sync/atomic"
 
@@ -25,3 +25,6 @@ func (q *Quota) Release(amount int) {
 		q.used.Add(-int64(amount))
 	}
 }
+
+// GetUsed returns what was acquired and not released.
+func (q *Quota) GetUsed() int64 { return q.used.Load() }

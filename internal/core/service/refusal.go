@@ -1,4 +1,4 @@
-package frontend
+package service
 
 import (
 	"errors"
@@ -27,17 +27,18 @@ var (
 	// ErrUnavailable reports a temporary failure in the process.
 	ErrUnavailable = errors.New("unavailable")
 
-	errWaitTimeout    = errors.New("the replica has stopped waiting")
-	errHistoryChanged = errors.New("history changed")
-	errLeaving        = fmt.Errorf("%w: it is shutting down", node.ErrNotServing)
-	errTooManyPending = fmt.Errorf("%w: the identity or its company has too many requests in progress", ErrOverloaded)
+	ErrWaitTimeout    = errors.New("the replica has stopped waiting")
+	ErrHistoryChanged = errors.New("history changed")
+	ErrLeaving        = fmt.Errorf("%w: it is shutting down", node.ErrNotServing)
+	ErrTooManyPending = fmt.Errorf("%w: the identity or its company has too many requests in progress", ErrOverloaded)
+	ErrNotQueued      = fmt.Errorf("%w: the request queue is full or not ready", ErrOverloaded)
 )
 
 var refusalReasons = []struct {
 	cause  error
 	reason wire.RefusalReason
 }{
-	{errHistoryChanged, wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED},
+	{ErrHistoryChanged, wire.RefusalReason_REFUSAL_REASON_HISTORY_CHANGED},
 	{node.ErrCheckpointPending, wire.RefusalReason_REFUSAL_REASON_OVERLOADED},
 	{node.ErrCheckpointReleased, wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE},
 	{ErrOverloaded, wire.RefusalReason_REFUSAL_REASON_OVERLOADED},
@@ -48,7 +49,7 @@ var refusalReasons = []struct {
 	{node.ErrNotServing, wire.RefusalReason_REFUSAL_REASON_NOT_SERVING},
 	{ErrCertificateExpired, wire.RefusalReason_REFUSAL_REASON_NOT_SERVING},
 	{ErrNoSession, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED},
-	{errWaitTimeout, wire.RefusalReason_REFUSAL_REASON_TIMEOUT},
+	{ErrWaitTimeout, wire.RefusalReason_REFUSAL_REASON_TIMEOUT},
 	{mvcc.ErrHistoryUnavailable, wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE},
 	{state.ErrUnknownSigner, wire.RefusalReason_REFUSAL_REASON_UNKNOWN_SIGNER},
 	{state.ErrNotAdmitted, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED},
@@ -61,7 +62,8 @@ var refusalReasons = []struct {
 	{channel.ErrInvalidSession, wire.RefusalReason_REFUSAL_REASON_INVALID},
 }
 
-func findRefusalReason(cause error) wire.RefusalReason {
+// FindRefusalReason returns what a client is told of cause.
+func FindRefusalReason(cause error) wire.RefusalReason {
 	for _, entry := range refusalReasons {
 		if errors.Is(cause, entry.cause) {
 			return entry.reason
@@ -70,10 +72,10 @@ func findRefusalReason(cause error) wire.RefusalReason {
 	return wire.RefusalReason_REFUSAL_REASON_INTERNAL_ERROR
 }
 
-// buildRefusal leaves out the text of an internal error, such as a failed disk read, which is for the
+// BuildRefusal leaves out the text of an internal error, such as a failed disk read, which is for the
 // log and not for another company's client.
-func buildRefusal(cause error) *wire.Refusal {
-	refusal, detail := &wire.Refusal{Reason: findRefusalReason(cause)}, cause.Error()
+func BuildRefusal(cause error) *wire.Refusal {
+	refusal, detail := &wire.Refusal{Reason: FindRefusalReason(cause)}, cause.Error()
 	if refusal.Reason == wire.RefusalReason_REFUSAL_REASON_INTERNAL_ERROR {
 		detail = "see the replica's log"
 	}

@@ -1,4 +1,4 @@
-package frontend
+package submission
 
 import (
 	"github.com/rivenmoor/heptad/internal/core/node"
@@ -6,38 +6,41 @@ import (
 )
 
 const (
-	// maxResultCacheBytes holds about 100,000 results.
-	maxResultCacheBytes = 32 << 20
+	// MaxResultCacheBytes holds about 100,000 results.
+	MaxResultCacheBytes = 32 << 20
 	// Approximate memory apart from the encoded results: the Merkle tree, the index and the statement.
 	resultOverheadBytes = 256
 	blockOverheadBytes  = 512
 )
 
-type executedRequest struct {
-	block *node.SignedBlock
-	index int // In Results.Requests.
+// ExecutedRequest locates the results of a request.
+type ExecutedRequest struct {
+	Block *node.SignedBlock
+	Index int // In Results.Requests.
 }
 
-// resultCache keeps the latest signed blocks, for requests that arrive after their execution (W4).
-type resultCache struct {
+// ResultCache keeps the latest signed blocks, for requests that arrive after their execution (W4).
+type ResultCache struct {
 	maxBytes  int
 	byteCount int
 	blocks    []*node.SignedBlock // Oldest first.
-	requests  map[wire.Digest]executedRequest
+	requests  map[wire.Digest]ExecutedRequest
 }
 
-func newResultCache(maxBytes int) resultCache {
-	return resultCache{maxBytes: maxBytes, requests: map[wire.Digest]executedRequest{}}
+// NewResultCache returns an empty cache, which is not safe for concurrent use.
+func NewResultCache(maxBytes int) ResultCache {
+	return ResultCache{maxBytes: maxBytes, requests: map[wire.Digest]ExecutedRequest{}}
 }
 
-func (c *resultCache) find(digest wire.Digest) (executedRequest, bool) {
+// FindRequest takes the digest of an operation.Request.
+func (c *ResultCache) FindRequest(digest wire.Digest) (ExecutedRequest, bool) {
 	result, isPresent := c.requests[digest]
 	return result, isPresent
 }
 
-// add keeps the first execution of a request that is ordered twice, because the other replicas
+// AddBlock keeps the first execution of a request that is ordered twice, because the other replicas
 // have replied with that one.
-func (c *resultCache) add(block *node.SignedBlock) {
+func (c *ResultCache) AddBlock(block *node.SignedBlock) {
 	if len(block.Results.Results) == 0 {
 		return
 	}
@@ -48,17 +51,17 @@ func (c *resultCache) add(block *node.SignedBlock) {
 	c.blocks = append(c.blocks, block)
 	for index, request := range block.Results.Requests {
 		if _, isPresent := c.requests[request.Digest]; !isPresent {
-			c.requests[request.Digest] = executedRequest{block: block, index: index}
+			c.requests[request.Digest] = ExecutedRequest{Block: block, Index: index}
 		}
 	}
 }
 
-func (c *resultCache) evictOldestBlock() {
+func (c *ResultCache) evictOldestBlock() {
 	block := c.blocks[0]
 	c.blocks[0], c.blocks = nil, c.blocks[1:]
 	c.byteCount -= estimateBlockBytes(block)
 	for _, request := range block.Results.Requests {
-		if c.requests[request.Digest].block == block {
+		if c.requests[request.Digest].Block == block {
 			delete(c.requests, request.Digest)
 		}
 	}
