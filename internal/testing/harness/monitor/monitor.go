@@ -35,7 +35,8 @@ type Interval struct {
 	// GeneratorCollectionCount counts the garbage collections of this process, each of which delays all hosts.
 	GeneratorCollectionCount uint64 `json:"generator_collection_count"`
 	// StealCores is the CPU time per second that the hypervisor withheld from this machine.
-	StealCores float64 `json:"steal_cores"`
+	StealCores float64      `json:"steal_cores"`
+	Machine    MachineCores `json:"machine_cores"`
 }
 
 // Measurement holds the usage over a whole run and in each second of it.
@@ -79,7 +80,7 @@ func (s *sampler) addMachineSample(intervals ...*Interval) {
 	totals.DiskWriteBytes = max(totals.DiskWriteBytes, readDiskWriteBytes())
 	if files, err := procfs.NewDefaultFS(); err == nil {
 		if stat, err := files.Stat(); err == nil {
-			totals.StealCores = stat.CPUTotal.Steal
+			totals.StealCores, totals.Machine = stat.CPUTotal.Steal, convertCPUStat(stat.CPUTotal)
 		}
 	}
 	collections := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
@@ -88,6 +89,8 @@ func (s *sampler) addMachineSample(intervals ...*Interval) {
 	for _, interval := range intervals {
 		interval.DiskWriteBytes += totals.DiskWriteBytes - previous.DiskWriteBytes
 		interval.StealCores += totals.StealCores - previous.StealCores
+		interval.Machine.AddScaled(totals.Machine, 1)
+		interval.Machine.AddScaled(previous.Machine, -1)
 		interval.NetworkBytes += totals.NetworkBytes - previous.NetworkBytes
 		interval.NetworkPacketCount += totals.NetworkPacketCount - previous.NetworkPacketCount
 		interval.GeneratorCollectionCount += totals.GeneratorCollectionCount - previous.GeneratorCollectionCount
@@ -113,6 +116,9 @@ func readDiskWriteBytes() (byteCount uint64) {
 func (i *Interval) convertToCores(duration time.Duration) {
 	i.GeneratorSpinCores /= duration.Seconds()
 	i.StealCores /= duration.Seconds()
+	machineSeconds := i.Machine
+	i.Machine = MachineCores{}
+	i.Machine.AddScaled(machineSeconds, 1/duration.Seconds())
 	i.Generator.CPUCores /= duration.Seconds()
 	for index := range i.Replicas {
 		i.Replicas[index].CPUCores /= duration.Seconds()
@@ -167,6 +173,7 @@ func (m *Measurement) SelectInterval(start, end time.Duration) Interval {
 		selected.Generator.CPUCores += overlap * second.Generator.CPUCores
 		selected.GeneratorSpinCores += overlap * second.GeneratorSpinCores
 		selected.StealCores += overlap * second.StealCores
+		selected.Machine.AddScaled(second.Machine, overlap)
 		selected.DiskWriteBytes += uint64(overlap * float64(second.DiskWriteBytes))
 		selected.NetworkBytes += uint64(overlap * float64(second.NetworkBytes))
 		selected.NetworkPacketCount += uint64(overlap * float64(second.NetworkPacketCount))

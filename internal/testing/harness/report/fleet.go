@@ -49,6 +49,7 @@ type DeadlineShare struct {
 // ClassLatency is the latency of one class together with the network's floor.
 type ClassLatency struct {
 	Latency
+	P90Ms *float64 `json:"p90_ms"`
 	// FloorMs is the median of the operations' floors.
 	FloorMs float64 `json:"floor_ms"`
 }
@@ -76,12 +77,6 @@ func (f CompanyFigures) writeTable(output io.Writer, title string, stealCores fl
 	for class := range history.ClassCount {
 		fmt.Fprintf(output, " | %13s %5s %5s %5s", class.String()+"%", "floor", "p50", "p99")
 	}
-	formatRounded := func(number *float64) string {
-		if number == nil {
-			return "-"
-		}
-		return fmt.Sprintf("%.0f", *number)
-	}
 	for company := range len(f.CPUCores) {
 		name, egress := fleet.FormatCompanyName(company), "-"
 		if rate, isMeasured := f.EgressMbitPerSecond[name]; isMeasured {
@@ -104,6 +99,7 @@ func (r *Report) writeFleetSummary(output io.Writer) {
 		if len(r.Phases) > 1 {
 			phase.writeTable(output, "phase "+phase.Name, phase.Cost.StealCores)
 		}
+		phase.writeBreakdown(output)
 	}
 	r.writeTable(output, fmt.Sprintf("all phases, %d hosts", r.Fleet.HostCount), r.Cost.StealCores)
 	if r.Fleet.OmitsGateways {

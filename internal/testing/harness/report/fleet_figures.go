@@ -14,6 +14,17 @@ type machineUsage struct {
 	monitor.Measurement
 }
 
+// selectUsage is SelectInterval with each process's highest memory.
+func (m *machineUsage) selectUsage(start, end time.Duration) monitor.Interval {
+	usage := m.SelectInterval(start, end)
+	for _, second := range m.Seconds[start/time.Second : (end+time.Second-1)/time.Second] {
+		for index, process := range second.Replicas {
+			usage.Replicas[index].RSSBytes = max(usage.Replicas[index].RSSBytes, process.RSSBytes)
+		}
+	}
+	return usage
+}
+
 // AddUsage adds a machine, whose measurement has the processes of placements in the place of replicas.
 func (t *FleetTally) AddUsage(placements []fleet.Placement, usage monitor.Measurement) {
 	t.machines = append(t.machines, machineUsage{placements, usage})
@@ -43,6 +54,7 @@ func (t *FleetTally) FillReport(result *Report) {
 			Rate: float64(count) / duration.Seconds(), Goodput: float64(classes.GetAnsweredCount()) / duration.Seconds(),
 			OnTimeRate: float64(count-classes.Read.LateCount-classes.Write.LateCount) / duration.Seconds(),
 			Cost:       computeCost(usage, duration, classes.GetAnsweredCount()),
+			Breakdown:  t.buildBreakdown(interval, classes.GetAnsweredCount()),
 		})
 	}
 	for second, interval := range t.seconds {
@@ -93,12 +105,9 @@ func (t *FleetTally) addUsageFigures(figures *CompanyFigures, start, end time.Du
 	figures.GatewayCPUCores = map[string]float64{}
 	firstSecond, endSecond := int(start/time.Second), int((end+time.Second-1)/time.Second)
 	for _, machine := range t.machines {
-		usage := machine.SelectInterval(start, end)
+		usage := machine.selectUsage(start, end)
 		for index, placement := range machine.placements {
 			process := usage.Replicas[index]
-			for _, second := range machine.Seconds[firstSecond:endSecond] {
-				process.RSSBytes = max(process.RSSBytes, second.Replicas[index].RSSBytes)
-			}
 			if placement.Role == fleet.GeneratorRole {
 				total.Generator.CPUCores += process.CPUCores
 				total.Generator.RSSBytes += process.RSSBytes
@@ -114,6 +123,7 @@ func (t *FleetTally) addUsageFigures(figures *CompanyFigures, start, end time.Du
 		}
 		figures.HarnessCPUCores += usage.Generator.CPUCores
 		total.StealCores += usage.StealCores
+		total.Machine.AddScaled(usage.Machine, 1)
 		total.DiskWriteBytes += usage.DiskWriteBytes
 		total.NetworkBytes += usage.NetworkBytes
 		total.NetworkPacketCount += usage.NetworkPacketCount

@@ -56,6 +56,7 @@ func (t *deadlineTally) addTally(other *deadlineTally) {
 
 func (t *deadlineTally) buildClassLatency() ClassLatency {
 	built, remainingCount := ClassLatency{Latency: t.buildLatency()}, getRank(t.Count, 500)
+	built.P90Ms = t.findLatencyMs(getRank(t.Count, 900))
 	for _, floorMs := range slices.Sorted(maps.Keys(t.countByFloorMs)) {
 		if remainingCount > 0 {
 			built.FloorMs = floorMs
@@ -76,6 +77,8 @@ type intervalTally struct {
 	shares       []shareCounts
 	latencies    []deadlineTallies
 	refusalCount int
+	// late is filled only for a phase.
+	late [history.ClassCount]latenessTally
 }
 
 func (t *intervalTally) addTiming(timing history.Timing, floorMs float64, isOnTime bool) {
@@ -206,6 +209,9 @@ func (t *FleetTally) AddTiming(timing history.Timing) {
 	phase := slices.IndexFunc(t.phases, func(phase *intervalTally) bool { return timing.IntendedTime < phase.end })
 	for _, interval := range [...]*intervalTally{t.total, t.phases[phase], t.seconds[second]} {
 		interval.addTiming(timing, t.floorsMs[second][timing.Site][timing.Class], isOnTime)
+	}
+	if !isOnTime {
+		t.addLateTiming(&t.phases[phase].late[timing.Class], timing)
 	}
 	if timing.Class != history.WatchClass {
 		recordDuration(t.lags, timing.SendTime-timing.IntendedTime)

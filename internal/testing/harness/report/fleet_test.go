@@ -1,13 +1,16 @@
 package report
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/testing/harness/fault"
+	"github.com/rivenmoor/heptad/internal/testing/harness/fleet"
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
+	"github.com/rivenmoor/heptad/internal/testing/harness/monitor"
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
 
@@ -53,4 +56,47 @@ func TestDeadlineSharesCountErrorsAndOmitLostHosts(t *testing.T) {
 	require.Equal(t, 700.0, result.Read.LongestStallMs)
 	require.Nil(t, result.Read.P99Ms)
 	require.InDelta(t, 8, result.Phases[0].EgressMbitPerSecond["org1"], 1e-9)
+}
+
+func TestBreakdownDividesCoresByRoleAndLateOperationsByCause(t *testing.T) {
+	definition := loadConsortium(t)
+	tally := NewFleetTally(definition, nil, make([]int, 600), nil)
+	second := monitor.Interval{
+		Replicas: []monitor.Usage{{CPUCores: 1, RSSBytes: 7}, {CPUCores: 3}, {CPUCores: 0.5}},
+		Machine:  monitor.MachineCores{User: 4, Idle: 2}, NetworkPacketCount: 100,
+	}
+	placements := []fleet.Placement{
+		{Name: "first", Role: fleet.GatewayRole}, {Role: fleet.GatewayRole}, {Role: fleet.GeneratorRole},
+	}
+	tally.AddUsage(placements, monitor.Measurement{Total: second, Seconds: slices.Repeat([]monitor.Interval{second}, 600)})
+	addRead := func(outcome history.TimingOutcome, start, lag, latency time.Duration) {
+		tally.AddTiming(
+			history.Timing{Outcome: outcome, IntendedTime: start, SendTime: start + lag, EndTime: start + latency},
+		)
+	}
+	const ms = time.Millisecond
+	addRead(history.Answered, time.Second, 0, 150*ms)
+	addRead(history.Answered, time.Second, 20*ms, 170*ms)
+	addRead(history.Answered, 2*time.Second, 20*ms, 171*ms)
+	addRead(history.Refused, 2*time.Second, 0, ms)
+	result := New(definition)
+	tally.FillReport(result)
+	breakdown, durationUs := result.Phases[0].Breakdown, float64(definition.Phases[0].Duration.Microseconds())
+	require.Equal(t, map[string]Lateness{"read": {
+		Count: 3, ErrorCount: 1, GeneratorLagCount: 1, ByCompany: map[string]int{"org1": 3},
+		WorstSeconds: []SecondCount{{Second: 2, Count: 2}, {Second: 1, Count: 1}},
+	}}, breakdown.Late)
+	expected := RoleUsage{
+		ProcessCount:    2,
+		CPUCores:        4,
+		CPUCoresMax:     3,
+		CPUMicroseconds: 4 * durationUs / 3,
+		RSSBytesMax:     7,
+	}
+	require.Equal(t, expected, breakdown.Roles[fleet.GatewayRole])
+	require.Equal(
+		t,
+		[]MachineUsage{{Name: "first", MachineCores: second.Machine, PacketsPerSecond: 100}},
+		breakdown.Machines,
+	)
 }

@@ -14,7 +14,9 @@ import (
 
 // Phase holds the requests that were intended during one phase.
 type Phase struct {
-	Name string `json:"name"`
+	// Breakdown is set for a fleet.
+	Breakdown *Breakdown `json:"breakdown,omitempty"`
+	Name      string     `json:"name"`
 	Classes
 	CompanyFigures
 	// Rate counts all requests per second, Goodput the answered ones, and OnTimeRate those that were not late.

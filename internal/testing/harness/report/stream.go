@@ -40,13 +40,16 @@ func (c *classTallies) buildClasses() Classes {
 }
 
 func (t latencyTally) buildLatency() Latency {
-	t.setPercentiles(func(rank int) *float64 {
-		if answeredCount := t.Count - t.ErrorCount; rank <= answeredCount {
-			return new(getPercentileMs(t.answers, 100*float64(rank)/float64(answeredCount)))
-		}
-		return nil
-	})
+	t.setPercentiles(t.findLatencyMs)
 	return t.Latency
+}
+
+// findLatencyMs returns nil for a rank that falls on a failed request, or on none.
+func (t latencyTally) findLatencyMs(rank int) *float64 {
+	if answeredCount := t.Count - t.ErrorCount; 0 < rank && rank <= answeredCount {
+		return new(getPercentileMs(t.answers, 100*float64(rank)/float64(answeredCount)))
+	}
+	return nil
 }
 
 // Stream is AddMeasurements for a run whose requests do not fit in memory.
