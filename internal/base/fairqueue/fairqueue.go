@@ -50,6 +50,12 @@ func (f *Flow[Item]) PushFront(item Item) *Entry[Item] {
 	return f.items.front
 }
 
+// PushEntryFront is PushFront for an entry that is not queued. It does not allocate.
+func (f *Flow[Item]) PushEntryFront(entry *Entry[Item]) {
+	f.PushEntry(entry)
+	f.items.front = entry
+}
+
 func (f *Flow[Item]) activate() {
 	if f.parent != nil && !f.entry.isQueued() && !f.isPaused {
 		f.parent.activate()
@@ -120,4 +126,14 @@ func (f *Flow[Item]) Charge(cost int64) {
 	for ; f.parent != nil; f = f.parent {
 		f.debt = min(f.debt+cost, f.share.MaxDebt)
 	}
+}
+
+// AppendItems appends the flow's own items in order, and none of its descendants.
+func (f *Flow[Item]) AppendItems(items []Item) []Item {
+	for entry := f.items.front; entry != nil; entry = entry.next {
+		if items = append(items, entry.Value); entry.next == f.items.front {
+			break
+		}
+	}
+	return items
 }

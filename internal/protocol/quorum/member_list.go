@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -45,4 +46,14 @@ func ChooseMemberListSince(
 		}
 	}
 	return chosen
+}
+
+// DescribeUnconfirmedList explains a failure of a client whose list is older than the one that member has stated. It
+// returns "" if stated is nil or not later.
+func DescribeUnconfirmedList(known *membership.MemberList, member int, stated *membership.MemberList) string {
+	if stated == nil || stated.Version <= known.Version {
+		return ""
+	}
+	return fmt.Sprintf("%s states member list version %d, but fewer than %d members of the trusted version %d confirm it: "+
+		"obtain a current trust file", known.Members[member].Name, stated.Version, known.GetConfirmationSize(), known.Version)
 }

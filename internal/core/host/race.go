@@ -1,0 +1,187 @@
+package host
+
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// A copy wins once the original has taken twice as long, plus winMargin.
+	winMargin = 20 * time.Millisecond
+	// A copy of reads has failed after minCopyFailureDelay, unless its timeout or its lane is slower.
+	minCopyFailureDelay = 400 * time.Millisecond
+	// One in sampleInterval batches of gets goes through both gateways. sampleWinCount consecutive wins move the host.
+	sampleInterval = 64
+	sampleWinCount = 3
+	// A member that reports less than minOverloadDelay does not explain a gateway's refusal.
+	minOverloadDelay = 3 * time.Millisecond
+	// Nothing excuses a gateway that has delivered no decision for maxExcusedDuration.
+	maxExcusedDuration = 2 * time.Second
+)
+
+// race compares a batch's copy with its original (F1).
+type race struct {
+	// isUndecided lasts from the sending of the copy until it has won, lost or failed.
+	isUndecided bool
+	// isSample is set if the copy was sent together with the original.
+	isSample bool
+	// isExcused is set if the original has lacked a channel.
+	isExcused bool
+	// decisionTime, unless it is zero, is when the copy decided its first operation, which is that at slot.
+	decisionTime time.Time
+	slot         int
+	// promptMembers have reported a delay of less than half the timeout, and idleMembers less than minOverloadDelay.
+	promptMembers, idleMembers quorum.MemberSet
+}
+
+// sendCopyIfDue takes an overdue batch. It gets one copy for each standby.
+func (h *Host) sendCopyIfDue(b *batch) {
+	standby := h.gateways.standby
+	h.gateways.isStandbyNeeded = true
+	if !standby.isConnected() || b.spare.connection == standby || (b.lane.copied != nil && b.control == nil) {
+		return
+	}
+	level := failoverPriority
+	if b.isRepetition && b.lane.kind != commands {
+		level = repairPriority
+	}
+	if h.takeRepetition(b.lane.getPurpose(), level) {
+		h.sendCopy(b, false)
+	}
+}
+
+// sendSampleIfDue takes a new batch. A sample exposes a gateway that answers just in time, and a standby that is lost.
+// It also returns the host to a gateway that it prefers.
+func (h *Host) sendSampleIfDue(b *batch) {
+	g := &h.gateways
+	if b.original.class != wire.RequestClass_REQUEST_CLASS_READ || !g.standby.isConnected() || b.lane.copied != nil {
+		return
+	}
+	g.unsampledCount++
+	isDue := g.unsampledCount >= sampleInterval || g.sampleWinCount > 0 || (h.prefersStandby() && !g.standby.wasSampled)
+	if isDue && h.takeRepetition(forRequests, repairPriority) {
+		g.unsampledCount, g.standby.wasSampled = 0, true
+		h.sendCopy(b, true)
+	}
+}
+
+func (h *Host) sendCopy(b *batch, isSample bool) {
+	h.counters.CopyCount++
+	b.race = race{isUndecided: true, isSample: isSample, isExcused: b.race.isExcused}
+	b.lane.copied = b
+	h.sendRequest(b, &b.spare, h.gateways.standby)
+	h.scheduleDeadline(h.getCopyFailureTime(b))
+}
+
+func (h *Host) getCopyFailureTime(b *batch) time.Time {
+	delay := max(minCopyFailureDelay, b.timeout, min(2*b.lane.duration, minBatchLifetime/2))
+	if b.attempt != nil { // A view change must not make every host dial.
+		delay = max(delay, minBatchLifetime)
+	}
+	return b.spare.sendTime.Add(delay)
+}
+
+func (r *race) recordLoad(member int, load *wire.MemberLoad, timeout time.Duration) {
+	delay := time.Duration(load.DelayMs) * time.Millisecond
+	if delay < timeout/2 {
+		r.promptMembers.Add(member)
+	}
+	if delay < minOverloadDelay {
+		r.idleMembers.Add(member)
+	}
+}
+
+func (b *batch) endRace() {
+	b.race.isUndecided = false
+	if b.lane.copied == b {
+		b.lane.copied = nil
+	}
+}
+
+// judgeRace takes a batch whose race is undecided.
+func (h *Host) judgeRace(b *batch) {
+	if b.race.decisionTime.IsZero() {
+		h.judgePendingCopy(b)
+		return
+	}
+	g, duration := &h.gateways, b.race.decisionTime.Sub(b.spare.sendTime)
+	if b.race.isSample && h.prefersStandby() && duration <= b.timeout {
+		b.endRace()
+		h.swapGateways()
+		return
+	}
+	if b.original.decided.has(b.race.slot) {
+		b.endRace()
+		g.sampleWinCount = 0
+		return
+	}
+	// After a stall of the members both are decided together, in either order.
+	gracePeriod := h.getBaseTimeout() / 4
+	if b.attempt != nil {
+		gracePeriod = h.getBaseTimeout()
+	}
+	if !h.isDue(b.race.decisionTime.Add(gracePeriod)) || !h.isDue(b.startTime.Add(2*duration+winMargin)) {
+		return
+	}
+	b.endRace()
+	if h.isGatewayExcused(b) {
+		g.sampleWinCount = 0
+		return
+	}
+	if g.sampleWinCount++; !b.race.isSample || g.sampleWinCount >= sampleWinCount || h.now.After(b.deadline) {
+		h.budget.refundRepetition()
+		h.abandonConnection(g.current, errOvertaken, minLoserPenalty)
+	}
+}
+
+// judgePendingCopy replaces a standby through which a copy has failed.
+func (h *Host) judgePendingCopy(b *batch) {
+	isWanted := b.openCount > 0 || (b.race.isSample && b.hasProgress)
+	if isWanted && !b.spare.isEnded && !h.isDue(h.getCopyFailureTime(b)) {
+		return
+	}
+	b.endRace()
+	h.gateways.sampleWinCount = 0
+	// In an overload every gateway refuses a part of the requests, and a dial would only add to it.
+	isOverload := b.spare.isRefused() && h.now.Sub(b.lane.decisionTime) < maxExcusedDuration
+	if isWanted && !isOverload && !b.isSingleCall() {
+		b.spare.connection.hasFailed = true
+	}
+}
+
+// isGatewayExcused reports that the members may have caused the original's delay. A standby could withhold their
+// reports, so a correct member of the copy's quorum must report that it has no such delay, and at most f otherwise.
+func (h *Host) isGatewayExcused(b *batch) bool {
+	if b.isSingleCall() {
+		return true
+	}
+	current, unloaded := h.gateways.current, b.race.promptMembers
+	if b.original.isRefused() {
+		unloaded = b.race.idleMembers
+	}
+	if !b.race.isExcused && (unloaded&h.voters).GetCount() >= h.members.GetQuorumSize()-h.members.GetFaultCount() {
+		return false
+	}
+	if current.excuseTime.IsZero() {
+		current.excuseTime = h.now
+	}
+	return h.now.Sub(current.excuseTime) < maxExcusedDuration
+}
+
+// recordDecision takes a verified quorum for the operation at slot.
+func (h *Host) recordDecision(b *batch, r *request, slot int) {
+	r.decided.add(slot)
+	h.decisionTime, b.lane.decisionTime, r.connection.excuseTime = h.now, h.now, time.Time{}
+	if r == &b.spare && b.race.decisionTime.IsZero() {
+		b.race.decisionTime, b.race.slot = h.now, slot
+	}
+	if r == &b.original {
+		h.gateways.rotationDelay = 0
+		if !b.hasProgress {
+			b.lane.recordDuration(h.now.Sub(r.sendTime))
+		}
+	}
+	b.hasProgress = true
+}
