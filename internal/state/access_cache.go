@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/maphash"
 	"maps"
+	"strings"
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -36,12 +37,14 @@ type accessCache struct {
 	revocations *boundedMap[*membership.Identity, uint64]
 	// laterRevokedIDs were revoked after the creation of revocations, which does not apply to them. It is immutable.
 	laterRevokedIDs map[string]bool
+	// recent lets scopes and each Reader outlast the revocation of an ID.
+	recent recentRevocations
 }
 
 func newAccessCache(firstSequence uint64) *accessCache {
 	return &accessCache{
 		firstSequence: firstSequence, scopes: &boundedMap[string, cachedScope]{},
-		revocations: &boundedMap[*membership.Identity, uint64]{},
+		revocations: &boundedMap[*membership.Identity, uint64]{}, recent: recentRevocations{afterSequence: firstSequence},
 	}
 }
 
@@ -49,12 +52,17 @@ func newAccessCache(firstSequence uint64) *accessCache {
 func (c *accessCache) inheritAccess(previous *accessCache) {
 	if previous != nil {
 		c.scopes, c.revocations, c.laterRevokedIDs = previous.scopes, previous.revocations, previous.laterRevokedIDs
+		c.recent = previous.recent
 	}
 }
 
-// inheritRevocations is inheritAccess after the revocation of one ID, which can make any scope's data key stale.
+// inheritRevocations is inheritAccess after the revocation of one ID. recent then tells which scopes it concerns.
 func (c *accessCache) inheritRevocations(previous *accessCache, revokedID string) {
-	if previous != nil && len(previous.laterRevokedIDs) < maxLaterRevokedIDCount {
+	if previous == nil {
+		return
+	}
+	c.scopes, c.recent = previous.scopes, previous.recent.addRevocation(revokedID, c.firstSequence)
+	if len(previous.laterRevokedIDs) < maxLaterRevokedIDCount {
 		c.revocations, c.laterRevokedIDs = previous.revocations, map[string]bool{revokedID: true}
 		maps.Copy(c.laterRevokedIDs, previous.laterRevokedIDs)
 	}
@@ -64,6 +72,8 @@ type cachedScope struct {
 	access *namespaceAccess
 	// nextSequence is that of the reader that has loaded access.
 	nextSequence uint64
+	// revocationCount is that of the recentRevocations that access reflects.
+	revocationCount uint64
 }
 
 // scopeWrites has, by the hash of a scope's name, the last block that has written or deleted such a scope. Execution
@@ -106,10 +116,16 @@ func (r *recordReader) loadCachedNamespace(name string) (access *namespaceAccess
 	if r.cache != nil {
 		entry, _ := r.cache.scopes.getValue(name)
 		writeSequence := r.scopeWrites.getSlot(name).Load() // After the entry, so that it covers the entry's state.
-		if writeSequence < min(entry.nextSequence, r.nextSequence) {
+		recent := &r.cache.recent
+		isUnwritten := writeSequence < min(entry.nextSequence, r.nextSequence)
+		if isUnwritten && entry.revocationCount == recent.count {
 			return entry.access
 		}
-		isCacheable = writeSequence < r.nextSequence
+		// A revocation of the executing block can still be rolled back, and its count would then be used again.
+		isCacheable = max(writeSequence, recent.getLastSequence()) < r.nextSequence && entry.revocationCount <= recent.count
+		if isUnwritten && recent.leavesScopeUnchanged(entry) {
+			return r.renewCachedScope(name, entry, isCacheable)
+		}
 	}
 	key := buildKey(tableNamespace, name)
 	name = string(key[1:]) // The argument may alias a frame.
@@ -120,8 +136,21 @@ func (r *recordReader) loadCachedNamespace(name string) (access *namespaceAccess
 		access = r.buildNamespaceAccess(name, header)
 	}
 	if isCacheable && r.canFillCache() {
-		entry := cachedScope{access: access, nextSequence: r.nextSequence}
+		entry := cachedScope{access: access, nextSequence: r.nextSequence, revocationCount: r.cache.recent.count}
 		r.cache.scopes.setValue(name, entry, namespaceAccessBytes+len(key)+decodedSizeFactor*len(value))
 	}
 	return access
+}
+
+// renewCachedScope returns the access of an entry whose grantees the later revocations do not concern.
+func (r *recordReader) renewCachedScope(name string, entry cachedScope, isCacheable bool) *namespaceAccess {
+	// The last change of an unsaved invalidation is the company's, which every revocation moves.
+	if access := entry.access; access != nil && access.record.InvalidationSum != access.header.InvalidationSum {
+		entry.access = r.applyInvalidations(*access)
+	}
+	if isCacheable && r.canFillCache() {
+		entry.revocationCount = r.cache.recent.count
+		r.cache.scopes.updateValue(strings.Clone(name), entry) // name may alias a frame.
+	}
+	return entry.access
 }

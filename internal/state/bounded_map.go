@@ -47,3 +47,13 @@ func (m *boundedMap[Key, Value]) setValue(key Key, value Value, byteCount int) {
 	shard.entries[key] = value
 	shard.byteCount += byteCount
 }
+
+// updateValue replaces the value of key, if it is present, with one that retains as much memory.
+func (m *boundedMap[Key, Value]) updateValue(key Key, value Value) {
+	shard := m.getShard(key)
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	if _, isPresent := shard.entries[key]; isPresent {
+		shard.entries[key] = value
+	}
+}

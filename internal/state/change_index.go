@@ -108,7 +108,7 @@ func (q *queryEvaluator) visitTopicBlocks(changed topic, first, last uint64, vis
 	if first > last {
 		return
 	}
-	index := q.changeIndex
+	index := q.latest.changeIndex
 	bucket, fingerprint := changed.buildEntry(0)
 	index.mutex.RLock()
 	entries, isLoaded := index.topics[bucket], first >= index.firstSequence
@@ -133,7 +133,7 @@ func (q *queryEvaluator) visitTopicBlocks(changed topic, first, last uint64, vis
 
 // checkRetained fails the query if the index has forgotten the block. It requires changeIndex.mutex.
 func (q *queryEvaluator) checkRetained(sequence uint64) {
-	if sequence < q.changeIndex.prunedEnd {
+	if sequence < q.latest.changeIndex.prunedEnd {
 		q.setError(fmt.Errorf("%w: the changes of block %d were removed during the read",
 			mvcc.ErrHistoryUnavailable, sequence))
 	}
@@ -141,7 +141,7 @@ func (q *queryEvaluator) checkRetained(sequence uint64) {
 
 // listChangeLocations returns the parts that hold a namespace's changes in a block for which the index is loaded.
 func (q *queryEvaluator) listChangeLocations(namespace string, sequence uint64) []changeLocation {
-	index := q.changeIndex
+	index := q.latest.changeIndex
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
 	q.checkRetained(sequence)
@@ -151,7 +151,7 @@ func (q *queryEvaluator) listChangeLocations(namespace string, sequence uint64) 
 
 // loadEarlierChanges extends the index back to the block first.
 func (q *queryEvaluator) loadEarlierChanges(first uint64) (isLoaded bool) {
-	index := q.changeIndex
+	index := q.latest.changeIndex
 	index.loadMutex.Lock()
 	defer index.loadMutex.Unlock()
 	end := index.firstSequence // Only this function changes it.

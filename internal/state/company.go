@@ -43,6 +43,17 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 			return earliest
 		}
 	}
+	earliest := r.loadRevocation(identity)
+	if isCacheable && r.canFillCache() {
+		byteCount := identityBytes + len(identity.ID) +
+			min(len(identity.Groups)+len(identity.OmittedGroups), 1)*wire.MaxCertificateBytes
+		r.cache.revocations.setValue(identity, earliest, byteCount)
+	}
+	return earliest
+}
+
+// loadRevocation returns the sequence number of the earliest record of the identity's company that revokes it, or 0.
+func (r *recordReader) loadRevocation(identity *membership.Identity) uint64 {
 	company := r.getCompanyName(identity.Member)
 	earliest := cmp.Or(r.findCutoffSequence(identity), r.findRestoreExclusion(identity))
 	observeRevocation := func(key []byte) {
@@ -56,11 +67,6 @@ func (r *recordReader) findRevocation(identity *membership.Identity) uint64 {
 	observeRevocation(buildRevocationKey(company, revokedID, identity.ID))
 	for _, fingerprint := range identity.Fingerprints {
 		observeRevocation(buildRevocationKey(company, revokedFingerprint, fingerprint[:]))
-	}
-	if isCacheable && r.canFillCache() {
-		byteCount := identityBytes + len(identity.ID) +
-			min(len(identity.Groups)+len(identity.OmittedGroups), 1)*wire.MaxCertificateBytes
-		r.cache.revocations.setValue(identity, earliest, byteCount)
 	}
 	return earliest
 }

@@ -2,51 +2,50 @@ package state
 
 import (
 	"fmt"
-	"hash/maphash"
+	"strings"
 	"sync"
 	"testing"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func findCollidingKeys(cache *digestCache) (first, second string) {
-	keys := map[[2]any]string{}
-	for {
-		key := fmt.Sprint(len(keys))
-		slot, keyTag := cache.getSlot(maphash.String(hashSeed, key))
-		if earlier, isPresent := keys[[2]any{slot, keyTag}]; isPresent {
-			return earlier, key
+func TestDigestCacheDistinguishesKeysWithEqualSlot(t *testing.T) {
+	require.EqualValues(t, 128, unsafe.Sizeof(digestSlot{}))
+	inline, long := strings.Repeat("k", maxInlineKeyBytes), strings.Repeat("k", wire.MaxKeyBytes-1)
+	var hashed slotKey
+	hashed.setKey(long)
+	keys := []string{"", "k", "k\x00", inline, inline + "k", long, long + "k", string(hashed.bytes[:])}
+	for _, cachedKey := range keys {
+		cache := &digestCache{slots: make([]digestSlot, 1)}
+		_, isCached := cache.findDigest(cachedKey, 1)
+		require.False(t, isCached)
+		cache.addDigest(cachedKey, 1, keyDigest{changeSequence: 1})
+		for _, key := range keys {
+			_, isCached := cache.findDigest(key, 1)
+			require.Equal(t, key == cachedKey, isCached, "cached_key=%q key=%q", cachedKey, key)
 		}
-		keys[[2]any{slot, keyTag}] = key
+		cache.invalidateKey(cachedKey, 2)
+		_, isCached = cache.findDigest(cachedKey, 2)
+		require.False(t, isCached)
 	}
 }
 
-func TestDigestCacheDistinguishesKeysWithEqualSlotAndTag(t *testing.T) {
-	cache := growDigestCache(nil, newFixture(t).machine.GetDatabase(), 0)
-	first, second := findCollidingKeys(cache)
-	cache.addDigest(first, 1, wire.Digest{1}, 1)
-	for key, expected := range map[string]bool{first: true, second: false} {
-		_, _, isCached := cache.findDigest(key, 1)
-		require.Equal(t, expected, isCached)
-	}
-}
-
-func TestConcurrentlyAllocatedDigestEntriesAreDistinct(t *testing.T) {
+func TestConcurrentlyAddedDigestEntriesAreDistinct(t *testing.T) {
 	cache := growDigestCache(nil, newFixture(t).machine.GetDatabase(), 0)
 	keys := map[*digestSlot]string{}
 	for index := 0; len(keys) < len(cache.slots); index++ {
-		slot, _ := cache.getSlot(maphash.String(hashSeed, fmt.Sprint(index)))
-		keys[slot] = fmt.Sprint(index)
+		keys[cache.getSlot(fmt.Sprint(index))] = fmt.Sprint(index)
 	}
 	var writers sync.WaitGroup
 	for _, key := range keys {
-		writers.Go(func() { cache.addDigest(key, 1, wire.ComputeDigest("test", []byte(key)), 1) })
+		writers.Go(func() { cache.addDigest(key, 1, keyDigest{digest: wire.ComputeDigest("test", []byte(key))}) })
 	}
 	writers.Wait()
 	for _, key := range keys {
-		actual, _, _ := cache.findDigest(key, 1)
-		require.Equal(t, wire.ComputeDigest("test", []byte(key)), actual)
+		actual, _ := cache.findDigest(key, 1)
+		require.Equal(t, wire.ComputeDigest("test", []byte(key)), actual.digest)
 	}
 }

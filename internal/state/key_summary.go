@@ -75,14 +75,11 @@ func decodeKeySummary(encoded []byte) (summary keySummary, isValid bool) {
 }
 
 // findSummarizedDigest is digestCache.findDigest for the store's index.
-func (q *queryEvaluator) findSummarizedDigest(key string) (digest wire.Digest, changeSequence uint64, isFound bool) {
-	if len(key) > wire.MaxKeyBytes {
-		return wire.Digest{}, 0, false
-	}
+func (q *queryEvaluator) findSummarizedDigest(key string) (entry keyDigest, isFound bool) {
 	summary, isValid := decodeKeySummary(q.view.FindSummary(q.scratch.allocateBuffer(), q.scratch.buildKey(tableKey, key)))
 	q.scratch.reset()
 	if !isValid || len(summary.resultDigest) == 0 {
-		return wire.Digest{}, 0, false
+		return keyDigest{}, false
 	}
-	return wire.Digest(summary.resultDigest), summary.changeSequence, true
+	return keyDigest{digest: wire.Digest(summary.resultDigest), changeSequence: summary.changeSequence}, true
 }

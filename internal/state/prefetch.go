@@ -101,7 +101,7 @@ func peekPutKey(encoded []byte) []byte {
 func (c *digestCache) prefetchSlots(nameHashes []uint64) {
 	var slots [mvcc.MaxPrefetchCount]*digestSlot
 	for index, nameHash := range nameHashes {
-		slots[index], _ = c.getSlot(nameHash)
+		slots[index] = c.getSlotByHash(nameHash)
 	}
 	var sum uint64
 	for _, slot := range slots[:len(nameHashes)] {

@@ -74,63 +74,90 @@ func (m *Machine) answerInState(reader *membership.Identity, query *wire.Query, 
 		return Answer{}, err
 	}
 	defer state.release()
+	state.evaluator.reader, state.evaluator.later = reader, later
+	var answer Answer
+	err = m.answerInView(state, query, options, nil, &answer)
+	if err == nil && isPinned && !answer.IsReaderRevoked {
+		m.database.Pin(owner, state.view.Sequence)
+	}
+	return answer, err
+}
+
+// answerInView fills answer, which is empty. The evaluator of state has only its readers set. Answer.Result is in
+// resultBuffer if it fits.
+func (m *Machine) answerInView(
+	state *stateView, query *wire.Query, options ReadOptions, resultBuffer []byte, answer *Answer,
+) error {
 	state.view.FailsOnCacheMiss = options.FailsOnCacheMiss
 	head, evaluator := &state.latest.head, &state.evaluator
 	if state.view.Sequence > head.Sequence {
-		return Answer{}, fmt.Errorf("%w: a snapshot is being installed", mvcc.ErrHistoryUnavailable)
+		return fmt.Errorf("%w: a snapshot is being installed", mvcc.ErrHistoryUnavailable)
 	}
-	evaluator.later, evaluator.genesis = later, m.genesis
-	evaluator.recordReader, evaluator.view, evaluator.reader = &state.recordReader, &state.view, reader
-	evaluator.changeCache, evaluator.changeIndex = &m.changeCache, state.latest.changeIndex
-	if state.view.Sequence == head.Sequence {
-		evaluator.headRecord = state.latest.record
-	}
-	answer, get := Answer{Epoch: head.Epoch, ExecutedSequence: head.Sequence}, query.GetGet()
-	isCacheable := !options.IncludesResult && get != nil && get.Version == 0
-	if isCacheable {
-		if digest, isCached := evaluator.findCachedDigest(state.latest.digests, get.Key); isCached && state.err == nil {
-			answer.ResultDigest, answer.LastChange, answer.NamespaceWork = digest, evaluator.lastChange, evaluator.getNamespaceWork()
-			answer.NextExpiryNs = evaluator.nextExpiryNs
-			return answer, nil
+	evaluator.recordReader, evaluator.view, evaluator.genesis = &state.recordReader, &state.view, m.genesis
+	evaluator.changeCache, evaluator.latest = &m.changeCache, state.latest
+	answer.Epoch, answer.ExecutedSequence = head.Epoch, head.Sequence
+	get := query.GetGet()
+	isCacheable := get != nil && get.Version == 0
+	if !isCacheable || options.IncludesResult || !evaluator.lookUpDigest(get.Key, &answer.ResultDigest) {
+		result := evaluator.evaluateQuery(query)
+		if !options.IncludesResult {
+			resultBuffer = state.resultBuffer[:]
+		}
+		if state.err == nil {
+			evaluator.encodeResult(query, result, resultBuffer, answer)
+		}
+		if !options.IncludesResult {
+			answer.Result = nil
 		}
 	}
-	result := evaluator.evaluateQuery(query)
-	if state.err != nil {
-		return Answer{EvaluatedBytes: evaluator.loadedValueBytes, NamespaceWork: evaluator.getNamespaceWork()}, state.err
+	answer.LastChange, answer.NextExpiryNs = evaluator.lastChange, evaluator.nextExpiryNs
+	answer.EvaluatedBytes = max(answer.EvaluatedBytes, evaluator.loadedValueBytes)
+	answer.NamespaceWork, answer.IsReaderRevoked = evaluator.getNamespaceWork(), evaluator.isReaderRevoked
+	return state.err
+}
+
+// encodeResult sets the fields of answer that derive from result. Answer.Result is in buffer if it fits.
+func (q *queryEvaluator) encodeResult(query *wire.Query, result *wire.QueryResult, buffer []byte, answer *Answer) {
+	answer.Rejections, answer.EvaluatedBytes = listRejections(query, result), result.SizeVT()
+	if answer.EvaluatedBytes > len(buffer) {
+		buffer = make([]byte, answer.EvaluatedBytes)
 	}
-	if isPinned && !evaluator.isReaderRevoked {
-		m.database.Pin(owner, state.view.Sequence)
-	}
-	answer.LastChange, answer.Rejections, answer.NamespaceWork = evaluator.lastChange, listRejections(query, result), evaluator.getNamespaceWork()
-	answer.NextExpiryNs = evaluator.nextExpiryNs
-	var encoded []byte
-	if byteCount := result.SizeVT(); options.IncludesResult || byteCount > len(state.resultBuffer) {
-		encoded = make([]byte, byteCount)
-	} else {
-		encoded = state.resultBuffer[:byteCount]
-	}
-	wire.EncodeInto(encoded, result)
-	answer.EvaluatedBytes, answer.IsReaderRevoked = max(len(encoded), evaluator.loadedValueBytes), evaluator.isReaderRevoked
-	if answer.ResultDigest = operation.ComputeResultDigest(encoded); options.IncludesResult {
-		answer.Result = encoded
-	}
+	answer.Result = buffer[:answer.EvaluatedBytes]
+	wire.EncodeInto(answer.Result, result)
+	get := query.GetGet()
 	// A version that will expire changes without a write.
-	if isCacheable && result.Code == wire.Code_CODE_OK && result.Value.Version.DeletionTimeNs == 0 {
-		state.latest.digests.addDigest(get.Key, state.view.Sequence, answer.ResultDigest, result.Value.ChangeSequence)
+	if get == nil || get.Version != 0 || result.Code != wire.Code_CODE_OK || result.Value.Version.DeletionTimeNs != 0 {
+		answer.ResultDigest = operation.ComputeResultDigest(answer.Result)
+		return
 	}
-	return answer, nil
+	entry, isCached := q.latest.digests.findDigest(get.Key, q.view.Sequence)
+	if !isCached {
+		entry = keyDigest{digest: operation.ComputeResultDigest(answer.Result), changeSequence: result.Value.ChangeSequence}
+		q.latest.digests.addDigest(get.Key, q.view.Sequence, entry)
+	}
+	answer.ResultDigest = entry.digest
 }
 
 // queryEvaluator answers one query, and collects the last change of all that it looks at.
 type queryEvaluator struct {
+	queryContext
+	// These spare the most frequent queries an allocation. evaluateQuery empties them.
+	result wire.QueryResult
+	value  wire.KeyValue
+}
+
+// queryContext is the part of a queryEvaluator that is reset for every query.
+type queryContext struct {
 	*recordReader
 	// later is set for a query with a point: the state in which it was asked.
-	later           *recordReader
-	genesis         *membership.Genesis
-	view            *mvcc.View
-	reader          *membership.Identity
+	later   *recordReader
+	genesis *membership.Genesis
+	view    *mvcc.View
+	latest  *publishedState
+	reader  *membership.Identity
+	// session is nil, or the Reader of reader.
+	session         *Reader
 	changeCache     *changeCache
-	changeIndex     *changeIndex
 	lastChange      uint64
 	nextExpiryNs    int64
 	isReaderRevoked bool
@@ -138,9 +165,6 @@ type queryEvaluator struct {
 	loadedValueBytes int
 	// headRecord is loaded on first use; most queries do not need it.
 	headRecord *wire.HeadRecord
-	// These spare the most frequent queries an allocation.
-	result wire.QueryResult
-	value  wire.KeyValue
 }
 
 func (q *queryEvaluator) observeChange(sequence uint64) { q.lastChange = max(q.lastChange, sequence) }
@@ -157,6 +181,9 @@ func (q *queryEvaluator) observeScopes(chain *scopeChain) {
 }
 
 func (q *queryEvaluator) getHeadRecord() *wire.HeadRecord {
+	if q.view.Sequence == q.latest.head.Sequence {
+		return q.latest.record
+	}
 	if q.headRecord == nil {
 		q.headRecord = q.loadHead()
 	}
@@ -193,7 +220,7 @@ func (q *queryEvaluator) authorizeScope(subject *membership.Identity, scope, key
 }
 
 func (q *queryEvaluator) isRevoked(identity *membership.Identity) bool {
-	sequence := q.findRevocation(identity)
+	sequence := q.findSessionRevocation(identity)
 	q.observeChange(sequence)
 	if q.genesis != nil && q.genesis.Restore != nil && identity.Member < q.members.GetMemberCount() {
 		// A confirmation admits identities again.
@@ -206,6 +233,7 @@ func (q *queryEvaluator) isRevoked(identity *membership.Identity) bool {
 }
 
 func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
+	q.result, q.value = wire.QueryResult{}, wire.KeyValue{}
 	if q.isReaderRevoked = q.isRevoked(q.reader); q.isReaderRevoked {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_ADMITTED}
 	}

@@ -1,46 +1,118 @@
 package state
 
 import (
+	"sync/atomic"
+
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// batchResultBytes holds the result of nearly every get.
+const batchResultBytes = 20 << 10
 
 // Reader is the identity of one session, with what reads cache for it. It is safe for concurrent use.
 type Reader struct {
 	// Identity is immutable.
 	Identity *membership.Identity
+	// admittedSequence is 0, or 1 more than that of a state in which no record revokes Identity.
+	admittedSequence atomic.Uint64
 }
 
 // NewReader returns a Reader for an identity whose certificate the caller has verified.
 func NewReader(identity *membership.Identity) *Reader { return &Reader{Identity: identity} }
 
-// ReadBatch holds what consecutive reads of one goroutine share. Its zero value is ready for use.
+// findSessionRevocation is findRevocation, but caches the verdict on the query's own reader in its session.
+func (q *queryEvaluator) findSessionRevocation(identity *membership.Identity) uint64 {
+	if q.session == nil || identity != q.reader || q.cache == nil || !q.members.IsVoter(identity.Member) {
+		return q.findRevocation(identity)
+	}
+	recent, stored := &q.cache.recent, q.session.admittedSequence.Load()
+	// The cache knows nothing of a state after the latest, which another goroutine may have read since.
+	isKnown := stored != 0 && stored-1 <= q.latest.head.Sequence && recent.leavesAdmitted(identity.ID, stored-1)
+	if isKnown && stored-1 >= recent.getLastSequence() {
+		return 0
+	}
+	if !isKnown && q.hasRevocations(identity.Member) {
+		if sequence := q.loadRevocation(identity); sequence != 0 {
+			return sequence
+		}
+	}
+	if q.err == nil {
+		q.session.admittedSequence.Store(q.view.Sequence + 1)
+	}
+	return 0
+}
+
+// ReadBatch holds what consecutive reads of one goroutine share: a state, until Release, and the memory of an answer.
+// Its zero value is ready for use.
 type ReadBatch struct {
-	answer       wire.ReadAnswer
-	resultDigest wire.Digest
+	// state is nil, or was acquired for sequence.
+	state    *stateView
+	sequence uint64
+
+	answer       Answer
+	message      wire.ReadAnswer
+	resultBuffer []byte
 }
 
 // Release ends the use of the state that the batch has read. The last answer stays valid.
-func (b *ReadBatch) Release() {}
-
-// ReadInBatch is AnswerQuery with an answer that belongs to batch, and is valid until its next use.
-func (m *Machine) ReadInBatch(
-	batch *ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options ReadOptions,
-) (*wire.ReadAnswer, error) {
-	answer, err := m.AnswerQuery(reader.Identity, query, sequence, options)
-	if err != nil {
-		return nil, err
+func (b *ReadBatch) Release() {
+	if b.state != nil {
+		b.state.release()
+		b.state = nil
 	}
-	return batch.convertAnswer(&answer), nil
 }
 
-func (b *ReadBatch) convertAnswer(answer *Answer) *wire.ReadAnswer {
-	reply := &b.answer
-	b.resultDigest = answer.ResultDigest
-	reply.EpochDigest, reply.ExecutedSequence = answer.Epoch.Digest[:], answer.ExecutedSequence
-	reply.LastChange, reply.ResultDigest, reply.Result = answer.LastChange, b.resultDigest[:], answer.Result
-	reply.Rejections, reply.IsReaderRevoked = answer.Rejections, answer.IsReaderRevoked
-	reply.EvaluatedBytes, reply.NamespaceWork = uint32(answer.EvaluatedBytes), answer.NamespaceWork
-	reply.NextExpiryNs = answer.NextExpiryNs
-	return reply
+// ReadInBatch is AnswerQuery with an answer that belongs to batch, and is valid until its next use. It does not allocate
+// for a get or a data key status.
+func (m *Machine) ReadInBatch(
+	batch *ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options ReadOptions,
+) (_ *wire.ReadAnswer, err error) {
+	if query.GetPoint() != nil || query.UsesPin() {
+		batch.answer, err = m.AnswerQuery(reader.Identity, query, sequence, options)
+	} else {
+		err = m.answerInBatch(batch, reader, query, sequence, options)
+	}
+	if err != nil {
+		batch.Release() // A view keeps its error.
+		return nil, err
+	}
+	batch.answer.fillMessage(&batch.message)
+	return &batch.message, nil
+}
+
+func (m *Machine) answerInBatch(
+	batch *ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options ReadOptions,
+) (err error) {
+	// An answer also states the latest epoch and sequence number, so a new block ends the view of an earlier one too.
+	if batch.state == nil || batch.sequence != sequence || batch.state.latest != m.latest.Load() {
+		batch.Release()
+		if batch.state, err = m.acquireView(sequence); err != nil {
+			return err
+		}
+		batch.sequence = sequence
+	}
+	if options.IncludesResult && batch.resultBuffer == nil {
+		batch.resultBuffer = make([]byte, batchResultBytes)
+	}
+	state := batch.state
+	state.ownScratch.reset()
+	state.ownMemo.reset()
+	state.evaluator.queryContext, batch.answer = queryContext{reader: reader.Identity, session: reader}, Answer{}
+	return m.answerInView(state, query, options, batch.resultBuffer, &batch.answer)
+}
+
+// BuildMessage returns the answer as a message that aliases it.
+func (a *Answer) BuildMessage() *wire.ReadAnswer {
+	message := &wire.ReadAnswer{}
+	a.fillMessage(message)
+	return message
+}
+
+func (a *Answer) fillMessage(message *wire.ReadAnswer) {
+	message.EpochDigest, message.ExecutedSequence = a.Epoch.Digest[:], a.ExecutedSequence
+	message.LastChange, message.ResultDigest, message.Result = a.LastChange, a.ResultDigest[:], a.Result
+	message.Rejections, message.IsReaderRevoked = a.Rejections, a.IsReaderRevoked
+	message.EvaluatedBytes, message.NamespaceWork = uint32(a.EvaluatedBytes), a.NamespaceWork
+	message.NextExpiryNs = a.NextExpiryNs
 }

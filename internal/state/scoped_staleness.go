@@ -72,13 +72,19 @@ func (e *executor) markMemoizedDataKeysStale(principals []string) {
 		if entry.access == nil {
 			continue
 		}
-		if slices.ContainsFunc(principals, entry.access.isGrantee) || entry.access.hasGroupGrant(principals[0]) {
+		if entry.access.hasGrantUnder(principals) {
 			access := *entry.access
 			access.header, access.revocationNumber = access.header.CloneVT(), e.head.RevocationNumber
 			access.header.DataKeyStatus.IsStale = true
 			entries[name] = memoizedNamespace{access: &access}
 		}
 	}
+}
+
+// hasGrantUnder reports whether the scope can have given its data key to an ID that principals cover. The first of them
+// covers the whole trust domain.
+func (a *namespaceAccess) hasGrantUnder(principals []string) bool {
+	return slices.ContainsFunc(principals, a.isGrantee) || a.hasGroupGrant(principals[0])
 }
 
 // isGrantee reports whether exactly principal has a grant and no block.

@@ -27,22 +27,31 @@ func (n *Node) GetServingState() *ServingState { return n.serving.Load() }
 // Read answers a query as of sequence, which may be mvcc.Latest (R2, R5). It is safe for
 // concurrent use and never waits for the node's goroutine.
 func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
-	var batch state.ReadBatch
-	defer batch.Release()
-	options := state.ReadOptions{IncludesResult: includesResult}
-	answer, err := n.ReadInBatch(&batch, state.NewReader(reader), query, sequence, options)
-	return answer.CloneVT(), err
+	return n.runRead(func() (*wire.ReadAnswer, error) {
+		answer, err := n.machine.AnswerQuery(reader, query, sequence, state.ReadOptions{IncludesResult: includesResult})
+		if err != nil {
+			return nil, err
+		}
+		return answer.BuildMessage(), nil
+	})
 }
 
 // ReadInBatch is Read with an answer that belongs to batch, and is valid until its next use.
 func (n *Node) ReadInBatch(
 	batch *state.ReadBatch, reader *state.Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
 ) (*wire.ReadAnswer, error) {
+	return n.runRead(func() (*wire.ReadAnswer, error) {
+		return n.machine.ReadInBatch(batch, reader, query, sequence, options)
+	})
+}
+
+// runRead returns the answer of read if the replica may give it.
+func (n *Node) runRead(read func() (*wire.ReadAnswer, error)) (*wire.ReadAnswer, error) {
 	phase, serving := n.replacement.Load(), n.serving.Load()
 	if serving.ActiveKey == nil {
 		return nil, ErrNotServing
 	}
-	answer, err := n.machine.ReadInBatch(batch, reader, query, sequence, options)
+	answer, err := read()
 	switch {
 	case n.hasStateRegressedSince(phase), errors.Is(err, mvcc.ErrNotExecuted), errors.Is(err, mvcc.ErrCorrupt):
 		return nil, ErrReadHeld

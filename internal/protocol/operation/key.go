@@ -89,12 +89,17 @@ func parsePath(path string) (Key, error) {
 			return Key{}, fmt.Errorf(`%w: %q has an empty, "." or ".." segment`, ErrInvalidName, path)
 		}
 	}
-	company, rest, hasNamespace := strings.Cut(path, "/")
-	if !hasNamespace {
+	if !strings.Contains(path, "/") {
 		return Key{}, fmt.Errorf("%w: %q does not start with company/namespace", ErrInvalidName, path)
 	}
+	return SplitValidPath(path), nil
+}
+
+// SplitValidPath is ParseKey or ParseNamespace for a path that one of them has accepted.
+func SplitValidPath(path string) Key {
+	company, rest, _ := strings.Cut(path, "/")
 	namespace, name, _ := strings.Cut(rest, "/")
-	return Key{Company: company, Namespace: path[:len(company)+1+len(namespace)], Name: name}, nil
+	return Key{Company: company, Namespace: path[:len(company)+1+len(namespace)], Name: name}
 }
 
 func isPrintableASCII(text string) bool {
