@@ -25,7 +25,7 @@ const (
 
 // MergedAuditRead is a read, a denied write or a marker, according to the replicas that recorded it.
 type MergedAuditRead struct {
-	// Replica is set only in a marker. Count can be too low, because each read needs only q replicas.
+	// Replica is set only in a marker. Without an ID, Count can be too low, because each read needs only q replicas.
 	AuditRead
 	// ReplicaCount is the number of replicas that recorded it.
 	ReplicaCount int `json:"replica_count"`
@@ -232,7 +232,7 @@ func (f *AuditReadFollower) convertMergedRead(merged *audit.MergedRead, faultCou
 		return read
 	}
 	read.Reader, read.Target, read.Operation = merged.Reader, merged.Target, merged.Operation
-	read.Version, read.Count = merged.Number, merged.GetCount(faultCount)
+	read.Version, read.Count, read.ID = merged.Number, merged.GetCount(faultCount), formatReadID(merged.ID)
 	if len(merged.Members) <= faultCount {
 		for _, member := range merged.Members {
 			read.Replicas = append(read.Replicas, f.logs[member].name)

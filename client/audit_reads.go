@@ -30,6 +30,8 @@ type AuditRead struct {
 	Operation string `json:"operation,omitempty"`
 	// Count is the number of equal requests that the record stands for. Time is that of the last.
 	Count uint64 `json:"count,omitempty"`
+	// ID is equal in all replicas' records of one read. It is empty if the read's request had no ID.
+	ID string `json:"id,omitempty"`
 	// Version is the requested version, or 0 for the current one.
 	Version uint64 `json:"version,omitempty"`
 	// IsRejected reports a denied or invalid query, or a denied write.
@@ -175,7 +177,7 @@ func decodeAuditReads(replica string, frame []byte, options *AuditReadOptions) (
 		if read.Time.Before(since) || !isMarker && !strings.HasPrefix(string(record.Target), options.Prefix) {
 			return
 		}
-		read.Operation, read.Count = string(record.Operation), max(record.RepeatCount, 1)
+		read.Operation, read.Count, read.ID = string(record.Operation), max(record.RepeatCount, 1), formatReadID(record.ID)
 		if read.Reader, read.Target, read.Version = string(record.Reader), string(record.Target), record.Number; isMarker {
 			read.Version, read.Count, read.LostCount = 0, 0, record.Number
 		}
@@ -183,4 +185,11 @@ func decodeAuditReads(replica string, frame []byte, options *AuditReadOptions) (
 	})
 	slices.SortStableFunc(reads, func(first, second AuditRead) int { return first.Time.Compare(second.Time) })
 	return reads, err
+}
+
+func formatReadID(id uint64) string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", id)
 }

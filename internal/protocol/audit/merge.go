@@ -21,7 +21,7 @@ type MergedRead struct {
 	IsRejected bool
 	// TimeMs is that of the first member's record.
 	TimeMs                    int64
-	Number                    uint64
+	Number, ID                uint64
 	Reader, Target, Operation string
 	// Members are distinct. A marker has one.
 	Members []uint8
@@ -46,7 +46,8 @@ func (m *MergedRead) findMatch(member uint8, read *Read) (match *MergedRead) {
 	}
 	for count := 0; m != nil && count < maxCandidateCount; m, count = m.previous, count+1 {
 		isNear := max(m.TimeMs-read.TimeMs, read.TimeMs-m.TimeMs) <= maxDistanceMs
-		if isNear && m.isRepeat == isRepeat && !slices.Contains(m.Members, member) {
+		// A member records a read again for each further round (R5), which only an ID tells from a repetition.
+		if isNear && m.isRepeat == isRepeat && (m.ID != 0 || !slices.Contains(m.Members, member)) {
 			match = m
 		}
 	}
@@ -77,13 +78,15 @@ func (m *ReadMerger) AddRecord(member uint8, read *Read) {
 	if merged == nil {
 		merged = m.current.addRead(m.key, read)
 	}
-	merged.Members, merged.counts = append(merged.Members, member), append(merged.counts, max(read.RepeatCount, 1))
+	if !slices.Contains(merged.Members, member) {
+		merged.Members, merged.counts = append(merged.Members, member), append(merged.counts, max(read.RepeatCount, 1))
+	}
 }
 
 func (g *mergeGeneration) addRead(key []byte, read *Read) *MergedRead {
 	const typicalMemberCount = 7
 	merged := &MergedRead{
-		Kind: read.Kind, IsRejected: read.IsRejected, TimeMs: read.TimeMs, Number: read.Number,
+		Kind: read.Kind, IsRejected: read.IsRejected, TimeMs: read.TimeMs, Number: read.Number, ID: read.ID,
 		Reader: string(read.Reader), Target: string(read.Target), Operation: string(read.Operation),
 		Members: make([]uint8, 0, typicalMemberCount), counts: make([]uint64, 0, typicalMemberCount),
 		isRepeat: read.RepeatCount != 0, previous: g.latest[string(key)],

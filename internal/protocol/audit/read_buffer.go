@@ -1,10 +1,15 @@
 package audit
 
 import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// RequestID names a client's request, and is equal at all replicas. Zero means that the request has no name.
+// RequestID names a client's request, and is equal at all replicas. Zero means that the request has no name. Equal reads
+// with an equal ID and index count as one, so a replica must not accept two requests of one host with the same ID.
 type RequestID [16]byte
 
 // ReadOrigin describes who has sent a query, when, and in which request.
@@ -18,10 +23,21 @@ type ReadOrigin struct {
 	Index   uint16
 }
 
+// computeReadID returns Read.ID. It has half the bytes of the request's ID, which no compression can shorten, because
+// it only has to tell apart the equal reads of one reader.
+func (o *ReadOrigin) computeReadID() uint64 {
+	if o.Request == (RequestID{}) {
+		return 0
+	}
+	var name [len(o.Request) + 2]byte
+	binary.LittleEndian.PutUint16(name[copy(name[:], o.Request[:]):], o.Index)
+	return max(1, xxhash.Sum64(name[:]))
+}
+
 // bufferedRead has no pointer. Its names follow those of the previous record in ReadBuffer.names.
 type bufferedRead struct {
 	timeMs                                      int64
-	number                                      uint64
+	number, id                                  uint64
 	readerLength, targetLength, operationLength uint16
 	member                                      uint16
 	kind                                        ReadKind
@@ -55,7 +71,9 @@ func (b *ReadBuffer) AppendBuffer(other *ReadBuffer) {
 
 // AppendQuery records an answered query if it concerns keys or data keys. rejections is that of wire.ReadAnswer.
 func (b *ReadBuffer) AppendQuery(origin *ReadOrigin, query *wire.Query, rejections []byte) {
-	record := bufferedRead{member: uint16(origin.Member), timeMs: origin.TimeMs, isRejected: len(rejections) > 0}
+	record := bufferedRead{
+		member: uint16(origin.Member), timeMs: origin.TimeMs, id: origin.computeReadID(), isRejected: len(rejections) > 0,
+	}
 	var target string
 	switch kind := query.GetKind().(type) {
 	case *wire.Query_Get:
@@ -92,6 +110,7 @@ func (b *ReadBuffer) AppendQuery(origin *ReadOrigin, query *wire.Query, rejectio
 func (b *ReadBuffer) AppendRead(member int, read *Read) {
 	record := bufferedRead{
 		member: uint16(member), timeMs: read.TimeMs, number: read.Number, kind: read.Kind, isRejected: read.IsRejected,
+		id: read.ID,
 	}
 	b.appendRecord(record, string(read.Reader), string(read.Target), string(read.Operation))
 }
@@ -111,6 +130,7 @@ func (b *ReadBuffer) IterateReads(yield func(member int, read *Read) bool) {
 	for index := range b.records {
 		record := &b.records[index]
 		read.Kind, read.IsRejected, read.TimeMs, read.Number = record.kind, record.isRejected, record.timeMs, record.number
+		read.ID = record.id
 		read.Reader, names = names[:record.readerLength], names[record.readerLength:]
 		read.Target, names = names[:record.targetLength], names[record.targetLength:]
 		read.Operation, names = names[:record.operationLength], names[record.operationLength:]

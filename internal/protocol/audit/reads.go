@@ -43,6 +43,7 @@ func (k ReadKind) IsMarker() bool { return k == KindGap || k == KindRestart }
 const (
 	rejectedFlag = 0x80
 	repeatFlag   = 0x40
+	idFlag       = 0x20
 	maxTimeMs    = math.MaxInt64 / 1_000_000
 	// MaxNameBytes bounds a record's reader and its target.
 	MaxNameBytes = wire.MaxKeyBytes
@@ -66,6 +67,8 @@ type Read struct {
 	Operation []byte
 	// RepeatCount, if not 0, is the number of reads that the record stands for. TimeMs is that of the last.
 	RepeatCount uint64
+	// ID, if not 0, is equal in all replicas' records of one read. Such a record has no RepeatCount.
+	ID uint64
 }
 
 // DeniedWrite is an ordered write whose signer lacked a permission.
@@ -85,7 +88,7 @@ func (r *Read) encodeKind() byte {
 
 // AppendKey appends bytes that are equal for the records that differ only in TimeMs and RepeatCount.
 func (r *Read) AppendKey(key []byte) []byte {
-	key = binary.AppendUvarint(append(key, r.encodeKind()), r.Number)
+	key = binary.AppendUvarint(binary.AppendUvarint(append(key, r.encodeKind()), r.Number), r.ID)
 	for _, name := range [...][]byte{r.Reader, r.Target, r.Operation} {
 		key = append(binary.AppendUvarint(key, uint64(len(name))), name...)
 	}
@@ -104,6 +107,9 @@ func (e *ReadEncoder) Append(read *Read) {
 	if read.RepeatCount != 0 {
 		header |= repeatFlag
 	}
+	if read.ID != 0 {
+		header |= idFlag
+	}
 	e.Output = binary.AppendUvarint(binary.AppendVarint(append(e.Output, header), read.TimeMs-e.previous.TimeMs), read.Number)
 	e.previous.TimeMs = read.TimeMs
 	e.appendName(&e.previous.Reader, read.Reader)
@@ -113,6 +119,9 @@ func (e *ReadEncoder) Append(read *Read) {
 	}
 	if read.RepeatCount != 0 {
 		e.Output = binary.AppendUvarint(e.Output, read.RepeatCount)
+	}
+	if read.ID != 0 {
+		e.Output = binary.LittleEndian.AppendUint64(e.Output, read.ID)
 	}
 }
 
@@ -146,20 +155,28 @@ func DecodeReads(content []byte, visit func(read *Read)) error {
 		content = content[suffixLength:]
 		return name
 	}
+	takeID := func() (id uint64) {
+		byteCount, err := binary.Decode(content, binary.LittleEndian, &id)
+		isValid, content = isValid && err == nil, content[byteCount:]
+		return id
+	}
 	for read := (Read{}); len(content) > 0; {
 		header := content[0]
-		read.Kind, read.IsRejected = ReadKind(header&^(rejectedFlag|repeatFlag)), header&rejectedFlag != 0
+		read.Kind, read.IsRejected = ReadKind(header&^(rejectedFlag|repeatFlag|idFlag)), header&rejectedFlag != 0
 		elapsedMs, length := binary.Varint(content[1:])
 		content = content[1+max(length, 0):]
 		read.TimeMs, read.Number = read.TimeMs+elapsedMs, takeNumber()
 		read.Reader = takeName(read.Reader)
 		read.Target = takeName(read.Target)
-		read.Operation, read.RepeatCount = read.Operation[:0], 0
+		read.Operation, read.RepeatCount, read.ID = read.Operation[:0], 0, 0
 		if read.Kind == KindWrite {
 			read.Operation = takeName(read.Operation)
 		}
 		if header&repeatFlag != 0 {
 			read.RepeatCount = takeNumber()
+		}
+		if header&idFlag != 0 {
+			read.ID = takeID()
 		}
 		if !isValid || length <= 0 || read.Kind >= kindCount || read.TimeMs < 0 || read.TimeMs > maxTimeMs {
 			return errMalformedRead

@@ -12,6 +12,7 @@ func FuzzDecodeReads(f *testing.F) {
 	var encoder audit.ReadEncoder
 	encoder.Append(&audit.Read{Kind: audit.KindGet, TimeMs: 1, Reader: []byte("spiffe://org1.example/app"), Target: []byte("org1/default/key")})
 	encoder.Append(&audit.Read{Kind: audit.KindGap, TimeMs: 2, Number: 3})
+	encoder.Append(&audit.Read{Kind: audit.KindGet, TimeMs: 3, ID: 1 << 60})
 	f.Add(encoder.Output)
 	f.Add(audit.CompressFrame(encoder.Output))
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -218,7 +218,8 @@ func (r *Recorder) encodeBuffer(buffer *audit.ReadBuffer) {
 			r.bufferUnbounded(member, read)
 			continue
 		}
-		if own := r.readStreams[member]; !r.countRepeat(own, read) {
+		// A count would lose the IDs, without which the replicas' counts cannot be merged.
+		if own := r.readStreams[member]; read.ID != 0 || !r.countRepeat(own, read) {
 			r.storeRead(own, read)
 		}
 	}

@@ -146,3 +146,17 @@ func BenchmarkRecordRead(b *testing.B) {
 	reads, byteCount := listReads(b, recorder)
 	b.ReportMetric(float64(byteCount)/float64(len(reads)), "disk-B/record")
 }
+
+func TestEqualReadsWithRequestIDsAreNotAggregated(t *testing.T) {
+	recorder := newTestRecorder(vfs.NewMem())
+	defer recorder.Start()()
+	var batch audit.ReadBuffer
+	for index := range uint16(3) {
+		origin := audit.ReadOrigin{TimeMs: time.Now().UnixMilli(), Reader: testReader.ID, Request: audit.RequestID{1}, Index: index}
+		batch.AppendQuery(&origin, buildGet("org1/default/key"), nil)
+	}
+	recorder.RecordReads(&batch)
+	reads, _ := listReads(t, recorder)
+	const read = "get org1/default/key 0"
+	require.Equal(t, []string{"restart  0", read, read, read}, reads)
+}
