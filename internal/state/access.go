@@ -39,12 +39,10 @@ type namespaceAccess struct {
 	// header is the stored record without its grants and blocks.
 	header       *wire.NamespaceRecord
 	decodingWork int64
-	principals   map[string]principalAccess
+	principals   principalTable
 	// blockedGroups has the elements of pki.Identity.OmittedGroups that a block covers.
 	blockedGroups map[uint32]bool
-	// principalLengths has the bit of each principal's length modulo 64, which spares most lookups.
-	principalLengths uint64
-	name, owner      string
+	name, owner   string
 	// nextExpiryNs is the earliest expiry time of a grant, or 0. With hasUnsavedExpiry, the stored record has more grants.
 	nextExpiryNs     int64
 	hasUnsavedExpiry bool
@@ -80,16 +78,16 @@ func (r *recordReader) buildNamespaceAccess(name string, header *wire.NamespaceR
 	access := namespaceAccess{
 		record: record, header: header, decodingWork: int64(computePrincipalBytes(record) / principalBytesPerWork),
 		name: name, owner: audit.GetOwner(name), nextExpiryNs: findNextGrantExpiry(record),
-		principals: make(map[string]principalAccess, len(record.Grants)+len(record.BlockedPrincipals)),
+		principals: newPrincipalTable(len(record.Grants) + len(record.BlockedPrincipals) + len(header.HeldPrincipals)),
 	}
 	for _, grant := range record.Grants {
-		access.addPrincipal(grant.Grant.GetPrincipal(), principalAccess{
+		access.principals.setAccess(grant.Grant.GetPrincipal(), principalAccess{
 			permissions: getUnheldPermissions(header, grant), grantSequence: grant.Sequence,
 			expiryNs: grant.Grant.GetExpiresAtNs(),
 		})
 	}
 	for _, principal := range slices.Concat(record.BlockedPrincipals, header.HeldPrincipals) {
-		access.addPrincipal(principal, principalAccess{isBlocked: true})
+		access.principals.setAccess(principal, principalAccess{isBlocked: true})
 		for _, digest := range pki.ListBlockedGroupDigests(principal) {
 			if access.blockedGroups == nil {
 				access.blockedGroups = map[uint32]bool{}
@@ -114,11 +112,6 @@ func (r *recordReader) applyInvalidations(access namespaceAccess) *namespaceAcce
 	}
 	access.record, access.ownerTrust = record, r.loadCompany(access.owner).GetRestoredTrust()
 	return &access
-}
-
-func (a *namespaceAccess) addPrincipal(principal string, access principalAccess) {
-	a.principals[principal] = access
-	a.principalLengths |= getLengthBit(len(principal))
 }
 
 func (r *recordReader) sumInvalidations(companies []string) (sum, revocationSum, lastSequence uint64) {

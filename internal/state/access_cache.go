@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"maps"
-	"strings"
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -150,7 +149,7 @@ func (r *recordReader) renewCachedScope(name string, entry cachedScope, isCachea
 	}
 	if isCacheable && r.canFillCache() {
 		entry.revocationCount = r.cache.recent.count
-		r.cache.scopes.updateValue(strings.Clone(name), entry) // name may alias a frame.
+		r.cache.scopes.updateValue(name, entry)
 	}
 	return entry.access
 }

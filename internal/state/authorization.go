@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unsafe"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -95,13 +96,13 @@ type grantMatch struct {
 
 // addScope tries the identity's ID, each prefix of it that ends with a slash, and each of its groups.
 func (m *grantMatch) addScope(scope *namespaceAccess, identity *pki.Identity) {
-	if scope.principalLengths == 0 {
+	if scope.principals.lengths == 0 {
 		return
 	}
 	var domainPrefix string
 	for principal := range iterateCoveringPrincipals(identity.ID) {
-		if scope.principalLengths&getLengthBit(len(principal)) != 0 {
-			m.addPrincipal(scope.principals[principal])
+		if scope.principals.mayContain(len(principal)) {
+			m.addPrincipal(scope.principals.getAccess(principal))
 		}
 		domainPrefix = principal
 	}
@@ -124,8 +125,9 @@ func (m *grantMatch) addGroups(scope *namespaceAccess, domainID string, groups [
 	var buffer [wire.MaxPrincipalBytes]byte
 	prefix := append(append(buffer[:0], domainID...), pki.GroupPath...)
 	for _, group := range groups {
-		if scope.principalLengths&getLengthBit(len(prefix)+len(group)) != 0 {
-			m.addPrincipal(scope.principals[string(append(prefix, group...))])
+		if scope.principals.mayContain(len(prefix) + len(group)) {
+			principal := append(prefix, group...) // A conversion to a string would allocate.
+			m.addPrincipal(scope.principals.getAccess(unsafe.String(&principal[0], len(principal))))
 		}
 	}
 }

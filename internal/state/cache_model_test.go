@@ -59,7 +59,8 @@ func (r *cacheRun) drawPrincipal() string {
 	id := drawElement(r.random, r.workloads...).Identity.ID
 	prefixes := listIDPrefixes(id)
 	hostPrefix := prefixes[len(prefixes)-1]
-	return drawElement(r.random, id, id, hostPrefix, hostPrefix, hostPrefix, prefixes[0], buildGroupPrefix(prefixes[0])+"sre")
+	group := buildGroupPrefix(prefixes[0]) + "sre"
+	return drawElement(r.random, id, id, hostPrefix, hostPrefix, hostPrefix, prefixes[0], group)
 }
 
 func (r *cacheRun) drawAccessChange() *wire.Operation {
@@ -74,7 +75,8 @@ func (r *cacheRun) drawAccessChange() *wire.Operation {
 		return buildScopeRemoval(scope, r.drawPrincipal())
 	default:
 		lifetime := drawElement(r.random, 0, 0, 300*time.Millisecond, 3*time.Second)
-		return r.buildScopeGrant(scope, r.drawPrincipal(), drawElement(r.random, permissionRead, permissionAny, permissionPut), lifetime)
+		permissions := drawElement(r.random, permissionRead, permissionAny, permissionPut)
+		return r.buildScopeGrant(scope, r.drawPrincipal(), permissions, lifetime)
 	}
 }
 
@@ -125,7 +127,9 @@ func (r *cacheRun) drawRead() (pkitest.Key, *wire.Query) {
 	reader = drawElement(r.random, reader, reader, reader, r.owner)
 	switch r.random.IntN(12) {
 	case 0:
-		return r.issuer, &wire.Query{Kind: &wire.Query_Wraps{Wraps: &wire.WrapsQuery{Namespace: scope, Subject: buildSubject(reader)}}}
+		query := buildWrapsQuery(reader)
+		query.GetWraps().Namespace = scope
+		return r.issuer, query
 	case 1:
 		query := &wire.CommitmentsQuery{Namespaces: []string{scope}, Versions: []uint64{r.random.Uint64N(4)}}
 		return reader, &wire.Query{Kind: &wire.Query_Commitments{Commitments: query}}
@@ -134,7 +138,8 @@ func (r *cacheRun) drawRead() (pkitest.Key, *wire.Query) {
 	case 3, 4, 5:
 		return reader, buildKeyStatusQuery(key)
 	case 6:
-		return reader, drawElement(r.random, buildGet(key, 1), buildGet(key+"/", 0), buildChangesQuery(key, nil, 0), &wire.Query{})
+		return reader, drawElement(r.random,
+			buildGet(key, 1), buildGet(key+"/", 0), buildChangesQuery(key, nil, 0), &wire.Query{})
 	default:
 		return reader, buildGet(key, 0)
 	}
@@ -175,6 +180,10 @@ func (r *cacheRun) compareReads() {
 		}
 		if r.readers[reader.Identity] == nil {
 			r.readers[reader.Identity] = NewReader(reader.Identity)
+		}
+		if r.random.IntN(2) == 0 {
+			planned := PlannedRead{Reader: r.readers[reader.Identity], EncodedQuery: wire.Encode(query)}
+			r.follower.PrefetchReads(&r.batch, []PlannedRead{planned, {}})
 		}
 		_, err := r.follower.ReadInBatch(&r.batch, r.readers[reader.Identity], query, sequence, options)
 		require.NoError(r, err)
@@ -251,7 +260,9 @@ func TestCachedReadsMatchUncachedOnRandomLog(t *testing.T) {
 				}
 				r.advanceFollower()
 			}
-			for _, code := range []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_DENIED, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_NOT_ADMITTED} {
+			for _, code := range []wire.Code{
+				wire.Code_CODE_OK, wire.Code_CODE_DENIED, wire.Code_CODE_NOT_FOUND, wire.Code_CODE_NOT_ADMITTED,
+			} {
 				require.Greater(t, r.codeCounts[code], 100, "code=%s", code)
 			}
 		})

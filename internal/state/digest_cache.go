@@ -157,4 +157,4 @@ func (q *queryEvaluator) lookUpDigest(key string, digest *wire.Digest) (isAnswer
 }
 
 // splitValidKey is the nameParser for a key that operation.ParseKey has accepted.
-func splitValidKey(key string) (operation.Key, error) { return operation.SplitValidPath(key), nil }
+func splitValidKey(key string) (operation.Key, error) { return operation.SplitPath(key), nil }

@@ -69,14 +69,16 @@ func TestListAndDigestReadKeyRecordOnlyWithoutUsableSummary(t *testing.T) {
 			f.machine, err = Open(store, f.Genesis)
 			require.NoError(t, err)
 
+			f.requireRead(wire.Code_CODE_OK, f.owner, buildStatusQuery()) // It loads the namespace.
 			for _, query := range queries {
-				expected, err := f.machine.Read(f.owner.Identity, query, mvcc.Latest)
-				require.NoError(t, err)
 				readCount.Store(0)
 				actual, err := f.machine.ReadDigest(f.owner.Identity, query, mvcc.Latest)
 				require.NoError(t, err)
-				require.Equal(t, []any{expected.ResultDigest, expected.LastChange}, []any{actual.ResultDigest, actual.LastChange})
 				require.Equal(t, testCase.expectsReads, readCount.Load() > 0)
+				expected, err := f.machine.Read(f.owner.Identity, query, mvcc.Latest)
+				require.NoError(t, err)
+				require.Equal(t, operation.ComputeResultDigest(expected.Result), actual.ResultDigest)
+				require.Equal(t, expected.LastChange, actual.LastChange)
 			}
 		})
 	}

@@ -2,24 +2,39 @@ package state
 
 import (
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// batchResultBytes holds the result of nearly every get.
-const batchResultBytes = 20 << 10
+const (
+	// batchResultBytes holds the result of nearly every get.
+	batchResultBytes = 20 << 10
+	// inlineIDBytes holds a typical SPIFFE ID.
+	inlineIDBytes = 80
+)
 
 // Reader is the identity of one session, with what reads cache for it. It is safe for concurrent use.
 type Reader struct {
-	// Identity is immutable.
+	// Identity is immutable. It is a copy in the Reader's own memory, so that a read visits one page and not three.
 	Identity *membership.Identity
 	// admittedSequence is 0, or 1 more than that of a state in which no record revokes Identity.
 	admittedSequence atomic.Uint64
+	idBytes          [inlineIDBytes]byte
+	identity         membership.Identity
 }
 
 // NewReader returns a Reader for an identity whose certificate the caller has verified.
-func NewReader(identity *membership.Identity) *Reader { return &Reader{Identity: identity} }
+func NewReader(identity *membership.Identity) *Reader {
+	reader := &Reader{identity: *identity}
+	reader.Identity = &reader.identity
+	if len(identity.ID) <= len(reader.idBytes) {
+		reader.identity.ID = unsafe.String(&reader.idBytes[0], copy(reader.idBytes[:], identity.ID))
+	}
+	return reader
+}
 
 // findSessionRevocation is findRevocation, but caches the verdict on the query's own reader in its session.
 func (q *queryEvaluator) findSessionRevocation(identity *membership.Identity) uint64 {
@@ -53,6 +68,18 @@ type ReadBatch struct {
 	answer       Answer
 	message      wire.ReadAnswer
 	resultBuffer []byte
+	prefetcher   mvcc.Prefetcher
+}
+
+// acquireState keeps the state of the previous read if it can. An answer also states the latest epoch and sequence
+// number, so a new block ends the view of an earlier one too.
+func (b *ReadBatch) acquireState(m *Machine, sequence uint64) (err error) {
+	if b.state == nil || b.sequence != sequence || b.state.latest != m.latest.Load() {
+		b.Release()
+		b.sequence = sequence
+		b.state, err = m.acquireView(sequence)
+	}
+	return err
 }
 
 // Release ends the use of the state that the batch has read. The last answer stays valid.
@@ -63,8 +90,8 @@ func (b *ReadBatch) Release() {
 	}
 }
 
-// ReadInBatch is AnswerQuery with an answer that belongs to batch, and is valid until its next use. It does not allocate
-// for a get or a data key status.
+// ReadInBatch is AnswerQuery with an answer that belongs to batch, and is valid until its next use. It does not
+// allocate for a get or a data key status.
 func (m *Machine) ReadInBatch(
 	batch *ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options ReadOptions,
 ) (_ *wire.ReadAnswer, err error) {
@@ -83,14 +110,9 @@ func (m *Machine) ReadInBatch(
 
 func (m *Machine) answerInBatch(
 	batch *ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options ReadOptions,
-) (err error) {
-	// An answer also states the latest epoch and sequence number, so a new block ends the view of an earlier one too.
-	if batch.state == nil || batch.sequence != sequence || batch.state.latest != m.latest.Load() {
-		batch.Release()
-		if batch.state, err = m.acquireView(sequence); err != nil {
-			return err
-		}
-		batch.sequence = sequence
+) error {
+	if err := batch.acquireState(m, sequence); err != nil {
+		return err
 	}
 	if options.IncludesResult && batch.resultBuffer == nil {
 		batch.resultBuffer = make([]byte, batchResultBytes)

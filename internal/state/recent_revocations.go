@@ -9,8 +9,8 @@ import (
 const maxRecentRevocationCount = 64
 
 // recentRevocations lists the last revocations of workloads' IDs (S4). Such a revocation changes the admission of one
-// ID, and the data keys of the scopes with a grant that covers it. So a cache entry from before it stays valid unless it
-// is one of those, which its next user checks. The value is immutable.
+// ID, and the data keys of the scopes with a grant that covers it. So a cache entry from before it stays valid unless
+// it is one of those, which its next user checks. The value is immutable.
 type recentRevocations struct {
 	// Nothing but entries has changed a reader's admission in the blocks after afterSequence.
 	afterSequence uint64

@@ -89,7 +89,7 @@ func (a *namespaceAccess) hasGrantUnder(principals []string) bool {
 
 // isGrantee reports whether exactly principal has a grant and no block.
 func (a *namespaceAccess) isGrantee(principal string) bool {
-	return a.principals[principal].permissions != 0
+	return a.principals.getAccess(principal).permissions != 0
 }
 
 // buildGroupPrefix returns what the IDs of a trust domain's groups start with. domainPrefix ends with a slash.

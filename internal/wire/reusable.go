@@ -1,9 +1,21 @@
 package wire
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // These functions decode the messages of a read with one allocation or none. A generated decoder fills a
 // sub-message that is already set, so they set those that the input has, and then run it.
+
+// The fields of Query with the frequent kinds.
+const (
+	getField           = 1
+	dataKeyStatusField = 6
+	wrapsField         = 9
+	commitmentsField   = 14
+)
 
 // findBytesField returns the first length-delimited field with that number.
 func findBytesField(encoded []byte, number protowire.Number) (content []byte, isFound bool) {
@@ -52,7 +64,6 @@ func (d *ReadDecoder) DecodeQuery(encoded []byte) (*Query, error) {
 
 // resetQuery returns an empty query with the kind that encoded begins with, if that is a frequent one.
 func (d *ReadDecoder) resetQuery(encoded []byte) *Query {
-	const getField, dataKeyStatusField = 1, 6
 	d.query = Query{}
 	switch field, _, _ := protowire.ConsumeTag(encoded); field {
 	case getField:
@@ -63,6 +74,22 @@ func (d *ReadDecoder) resetQuery(encoded []byte) *Query {
 		d.query.Kind, d.statusKind.DataKeyStatus = &d.statusKind, &d.status
 	}
 	return &d.query
+}
+
+// PeekQueryName returns the key or the first scope that an encoded Query of a frequent kind most likely names, or "".
+// The name aliases encoded, and has at most MaxKeyBytes.
+func PeekQueryName(encoded []byte) (name string, isGet bool) {
+	const nameField, statusKeyField = 1, 15
+	kind, _, tagLength := protowire.ConsumeTag(encoded)
+	if kind != getField && kind != dataKeyStatusField && kind != wrapsField && kind != commitmentsField {
+		return "", false
+	}
+	query, _ := protowire.ConsumeBytes(encoded[tagLength:])
+	content, isFound := findBytesField(query, nameField)
+	if !isFound && kind == dataKeyStatusField {
+		content, _ = findBytesField(query, statusKeyField)
+	}
+	return unsafe.String(unsafe.SliceData(content), min(len(content), MaxKeyBytes)), kind == getField
 }
 
 // NewGetQuery takes one allocation.

@@ -51,11 +51,12 @@ const (
 // fleet is a replica's state on a disk, with the sessions that read it.
 type fleet struct {
 	*fixture
-	random   *rand.Rand
-	value    []byte
-	readers  []*Reader
-	issuers  []*Reader
-	recorder *auditlog.Recorder
+	random        *rand.Rand
+	value         []byte
+	readers       []*Reader
+	issuers       []*Reader
+	recorder      *auditlog.Recorder
+	omitsPrefetch bool
 }
 
 func newFleet(b *testing.B) *fleet {
@@ -210,11 +211,6 @@ func (f *fleet) readThreadTime() time.Duration {
 	return time.Duration(now.Nano())
 }
 
-type fleetRead struct {
-	reader *Reader
-	query  []byte
-}
-
 type readKind struct {
 	name           string
 	includesResult bool
@@ -222,15 +218,18 @@ type readKind struct {
 }
 
 // evaluateReads evaluates the reads between two blocks as a front end's loop does.
-func (f *fleet) evaluateReads(e *Evaluator, reads []fleetRead, includesResult bool) {
+func (f *fleet) evaluateReads(e *Evaluator, reads []PlannedRead) {
 	request := f.newRequest(nil)
-	request.IncludesResult, request.AllowsDisk = includesResult, true
+	request.AllowsDisk = true
 	var sequences [preparedBlockCount]uint64
 	for batch := range slices.Chunk(reads, readsPerBatch) {
+		if !f.omitsPrefetch {
+			e.Prefetch(batch)
+		}
 		for _, read := range batch {
-			request.Reader = read.reader
+			request.Reader, request.IncludesResult = read.Reader, read.IncludesResult
 			binary.LittleEndian.PutUint64(request.ID[:], f.random.Uint64())
-			if outcome, err := e.Evaluate(request, read.query); err != nil || !outcome.IsAuthorized {
+			if outcome, err := e.Evaluate(request, read.EncodedQuery); err != nil || !outcome.IsAuthorized {
 				f.t.Fatalf("err=%v outcome=%+v", err, outcome)
 			}
 			e.AppendPendingWrites(sequences[:0], request.Sequence)
@@ -243,18 +242,18 @@ func (f *fleet) evaluateReads(e *Evaluator, reads []fleetRead, includesResult bo
 func (f *fleet) runReads(kind readKind, readCount int) float64 {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	e, reads := NewEvaluator(f, f.recorder), make([]fleetRead, readsPerBatch*batchesPerBlock)
+	e, reads := NewEvaluator(f, f.recorder), make([]PlannedRead, readsPerBatch*batchesPerBlock)
 	var duration time.Duration
 	blockCount := readCount/len(reads) + 1
 	for range blockCount {
 		pprof.Do(context.Background(), pprof.Labels("step", "write"), func(context.Context) { f.advanceLog() })
 		for index := range reads {
 			reader, query := kind.drawRead()
-			reads[index] = fleetRead{reader, wire.Encode(query)}
+			reads[index] = PlannedRead{Reader: reader, EncodedQuery: wire.Encode(query), IncludesResult: kind.includesResult}
 		}
 		pprof.Do(context.Background(), pprof.Labels("step", kind.name), func(context.Context) {
 			start := f.readThreadTime()
-			f.evaluateReads(e, reads, kind.includesResult)
+			f.evaluateReads(e, reads)
 			duration += f.readThreadTime() - start
 		})
 	}
@@ -323,12 +322,23 @@ func BenchmarkFleet(b *testing.B) {
 	}
 	f.revokeWorkloads()
 	runBenchmark("DigestAfterStart", func(*testing.B) float64 { return f.runReads(kinds[0], 100_000) })
+	e := NewEvaluator(f, nil)
+	for _, reader := range f.readers { // A session's first read looks up its revocations.
+		_, err := e.IsRevoked(reader)
+		require.NoError(b, err)
+	}
+	e.EndBatch()
 	for _, kind := range kinds {
 		runBenchmark(kind.name, func(b *testing.B) float64 {
-			f.runReads(kind, b.N/2)
+			f.runReads(readKind{"warm-up", kind.includesResult, kind.drawRead}, b.N)
 			return f.runReads(kind, b.N)
 		})
 	}
+	runBenchmark("DigestWithoutPrefetch", func(b *testing.B) float64 {
+		f.omitsPrefetch = true
+		defer func() { f.omitsPrefetch = false }()
+		return f.runReads(readKind{"WithoutPrefetch", false, kinds[0].drawRead}, b.N)
+	})
 	runBenchmark("Heap", func(b *testing.B) float64 {
 		reportHeap(b)
 		return 0

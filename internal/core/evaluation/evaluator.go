@@ -2,7 +2,7 @@
 // and a statement, and records the audit log's records. It knows no connection, frame or scheduler, and has no I/O,
 // clock or goroutine.
 //
-// A caller evaluates a batch of reads, calls EndBatch, and only then sends their statements.
+// A caller passes a batch of reads to Prefetch, evaluates them, calls EndBatch, and only then sends their statements.
 package evaluation
 
 import (
@@ -34,6 +34,16 @@ type Node interface {
 		batch *state.ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
 	) (*wire.ReadAnswer, error)
 }
+
+// prefetcher is the optional part of a Node.
+type prefetcher interface {
+	PrefetchReads(batch *state.ReadBatch, reads []PlannedRead)
+}
+
+var _ prefetcher = (*node.Node)(nil)
+
+// PlannedRead names a read for Evaluator.Prefetch.
+type PlannedRead = state.PlannedRead
 
 // Auditor stores the records of answered reads. *auditlog.Recorder implements it.
 type Auditor interface {
@@ -118,6 +128,14 @@ func (e *Evaluator) flushRecords() {
 	if recordCount, _ := e.records.GetSize(); recordCount > 0 {
 		e.auditor.RecordReads(&e.records)
 		e.records.Reset()
+	}
+}
+
+// Prefetch lets the cache misses of reads overlap, which otherwise take most of a get's time. The caller evaluates them
+// next, and passes at most a few hundred, so that their memory fits the processor's cache. It changes no outcome.
+func (e *Evaluator) Prefetch(reads []PlannedRead) {
+	if source, canPrefetch := e.node.(prefetcher); canPrefetch && len(reads) > 1 {
+		source.PrefetchReads(&e.batch, reads)
 	}
 }
 

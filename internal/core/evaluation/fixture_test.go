@@ -31,8 +31,12 @@ func newFixture(t testing.TB, store mvcc.Store) *fixture {
 	require.NoError(t, err)
 	t.Cleanup(machine.GetDatabase().Close)
 	head := machine.GetHead()
-	f := &fixture{Machine: machine, Cluster: cluster, t: t, now: time.Unix(0, head.Time), requestNumber: head.Sequence << 20}
-	f.serving = &node.ServingState{Epoch: head.Epoch, PreparedWrites: &node.PreparedWrites{}, LogFreshness: &node.LogFreshness{}}
+	f := &fixture{
+		Machine: machine, Cluster: cluster, t: t, now: time.Unix(0, head.Time), requestNumber: head.Sequence << 20,
+	}
+	f.serving = &node.ServingState{
+		Epoch: head.Epoch, PreparedWrites: &node.PreparedWrites{}, LogFreshness: &node.LogFreshness{},
+	}
 	return f
 }
 
@@ -45,7 +49,8 @@ func (f *fixture) buildRequest(member int, operations ...*wire.Operation) *opera
 	body := &wire.RequestBody{
 		FormatVersion: wire.FormatVersion, ClusterId: f.Genesis.ClusterID[:], SignerKey: signer.Identity.PublicKey,
 		SignerChain: signer.Chain, SessionId: make([]byte, operation.SessionIDSize), RequestNumber: f.requestNumber,
-		DeadlineNs: f.now.Add(10 * time.Second).UnixNano(), Transaction: wire.Encode(&wire.Transaction{Operations: operations}),
+		DeadlineNs:  f.now.Add(10 * time.Second).UnixNano(),
+		Transaction: wire.Encode(&wire.Transaction{Operations: operations}),
 	}
 	encoded := wire.Encode(&wire.Request{Body: wire.Encode(body), Signature: make([]byte, 64)})
 	return &operation.Request{Body: body, Writes: []operation.Write{{Body: body}}, Encoded: encoded}
@@ -81,7 +86,8 @@ func (f *fixture) applyOperations(member int, operations ...*wire.Operation) {
 
 // createNamespace gives each of grantees read and write access, and installs data key version 1.
 func (f *fixture) createNamespace(owner int, name string, grantees ...string) {
-	operations := []*wire.Operation{{Kind: &wire.Operation_CreateNamespace{CreateNamespace: &wire.CreateNamespace{Namespace: name}}}}
+	creation := &wire.CreateNamespace{Namespace: name}
+	operations := []*wire.Operation{{Kind: &wire.Operation_CreateNamespace{CreateNamespace: creation}}}
 	for _, grantee := range grantees {
 		grant := &wire.SetGrant{Namespace: name, Grant: &wire.Grant{Principal: grantee, CanRead: true, CanWrite: true}}
 		operations = append(operations, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: grant}})
@@ -92,7 +98,9 @@ func (f *fixture) createNamespace(owner int, name string, grantees ...string) {
 	require.NoError(f.t, err)
 	result, err := wire.DecodeQueryResult(answer.Result)
 	require.NoError(f.t, err)
-	install := &wire.InstallDataKey{Namespace: name, AccessVersion: result.Namespace.AccessVersion, Commitment: make([]byte, 32)}
+	install := &wire.InstallDataKey{
+		Namespace: name, AccessVersion: result.Namespace.AccessVersion, Commitment: make([]byte, 32),
+	}
 	for _, recipient := range result.Namespace.Recipients {
 		install.Wraps = append(install.Wraps, &wire.KeyWrap{
 			DataKeyVersion: 1, Company: recipient.Company, IsRecovery: recipient.IsRecovery, Ciphertext: make([]byte, 80),

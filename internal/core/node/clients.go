@@ -45,6 +45,13 @@ func (n *Node) ReadInBatch(
 	})
 }
 
+// PrefetchReads makes the calls of ReadInBatch for reads faster. It is safe for concurrent use.
+func (n *Node) PrefetchReads(batch *state.ReadBatch, reads []state.PlannedRead) {
+	if n.serving.Load().ActiveKey != nil {
+		n.machine.PrefetchReads(batch, reads)
+	}
+}
+
 // runRead returns the answer of read if the replica may give it.
 func (n *Node) runRead(read func() (*wire.ReadAnswer, error)) (*wire.ReadAnswer, error) {
 	phase, serving := n.replacement.Load(), n.serving.Load()

@@ -34,14 +34,17 @@ func TestReadsWithRequestIDsAreCountedExactly(t *testing.T) {
 		var buffer audit.ReadBuffer
 		for step := range quorumSize + 1 {
 			read := (member + step%quorumSize) % memberCount
-			origin := audit.ReadOrigin{TimeMs: int64(step), Reader: "app", Request: audit.RequestID{1, byte(read / 2)}, Index: uint16(read % 2)}
+			origin := audit.ReadOrigin{
+				TimeMs: int64(step), Reader: "app", Request: audit.RequestID{1, byte(read / 2)}, Index: uint16(read % 2),
+			}
 			buffer.AppendQuery(&origin, wire.NewGetQuery("org1/default/key", 0), nil)
 		}
 		var encoder audit.ReadEncoder
 		for _, read := range buffer.IterateReads {
 			encoder.Append(read)
 		}
-		require.NoError(t, audit.DecodeReads(encoder.Output, func(read *audit.Read) { merger.AddRecord(uint8(member), read) }))
+		addRecord := func(read *audit.Read) { merger.AddRecord(uint8(member), read) }
+		require.NoError(t, audit.DecodeReads(encoder.Output, addRecord))
 		require.Error(t, audit.DecodeReads(encoder.Output[:len(encoder.Output)-1], func(*audit.Read) {}))
 	}
 	merger.EndGeneration()

@@ -8,8 +8,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// RequestID names a client's request, and is equal at all replicas. Zero means that the request has no name. Equal reads
-// with an equal ID and index count as one, so a replica must not accept two requests of one host with the same ID.
+// RequestID names a client's request, and is equal at all replicas. Zero means that the request has no name. Equal
+// reads with an equal ID and index count as one, so no two requests that a host has sent may have the same ID.
 type RequestID [16]byte
 
 // ReadOrigin describes who has sent a query, when, and in which request.

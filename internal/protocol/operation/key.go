@@ -89,17 +89,21 @@ func parsePath(path string) (Key, error) {
 			return Key{}, fmt.Errorf(`%w: %q has an empty, "." or ".." segment`, ErrInvalidName, path)
 		}
 	}
-	if !strings.Contains(path, "/") {
+	parsed := SplitPath(path)
+	if parsed.Namespace == "" {
 		return Key{}, fmt.Errorf("%w: %q does not start with company/namespace", ErrInvalidName, path)
 	}
-	return SplitValidPath(path), nil
+	return parsed, nil
 }
 
-// SplitValidPath is ParseKey or ParseNamespace for a path that one of them has accepted.
-func SplitValidPath(path string) Key {
-	company, rest, _ := strings.Cut(path, "/")
-	namespace, name, _ := strings.Cut(rest, "/")
-	return Key{Company: company, Namespace: path[:len(company)+1+len(namespace)], Name: name}
+// SplitPath is ParseKey or ParseNamespace without validation. It returns the zero Key for a path without a slash.
+func SplitPath(path string) Key {
+	companyLength := strings.IndexByte(path, '/')
+	if companyLength < 0 {
+		return Key{}
+	}
+	namespace, name, _ := strings.Cut(path[companyLength+1:], "/")
+	return Key{Company: path[:companyLength], Namespace: path[:companyLength+1+len(namespace)], Name: name}
 }
 
 func isPrintableASCII(text string) bool {

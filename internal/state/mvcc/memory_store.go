@@ -262,3 +262,5 @@ func ascendRange(records *tree, start, end []byte, visit func(key string, value 
 }
 
 func (memorySnapshot) Prefetch([][]byte) {}
+
+func (memorySnapshot) PrefetchIndex([][]byte) {}

@@ -30,16 +30,19 @@ func (p *Prefetcher) addStoreKey(key []byte) {
 }
 
 // Prefetch prepares reads of the keys that p has queued, at most MaxPrefetchCount, and empties p.
-func (b *Batch) Prefetch(p *Prefetcher) { p.prefetchKeys(b.version) }
+func (b *Batch) Prefetch(p *Prefetcher) { p.prefetchKeys(b.version, StoreSnapshot.Prefetch) }
 
-func (p *Prefetcher) prefetchKeys(v version) {
+// PrefetchIndex is Batch.Prefetch without any system call, and so without the values that are in the store.
+func (v *View) PrefetchIndex(p *Prefetcher) { p.prefetchKeys(v.version, StoreSnapshot.PrefetchIndex) }
+
+func (p *Prefetcher) prefetchKeys(v version, prefetchStore func(StoreSnapshot, [][]byte)) {
 	for _, changes := range v.overlays {
 		p.prefetchOverlay(changes)
 	}
 	if changes := v.base.lastChanges.Load(); changes != nil {
 		p.prefetchOverlay(changes)
 	}
-	v.base.snapshot.Prefetch(p.keys)
+	prefetchStore(v.base.snapshot, p.keys)
 	p.keys, p.hashes, p.keyMemory = p.keys[:0], p.hashes[:0], p.keyMemory[:0]
 }
 
@@ -92,5 +95,5 @@ func (p *Prefetcher) prefetchChanges(previous *base, changes []Write) {
 			p.addStoreKey(change.Key)
 		}
 	}
-	p.prefetchKeys(version{base: previous})
+	p.prefetchKeys(version{base: previous}, StoreSnapshot.Prefetch)
 }

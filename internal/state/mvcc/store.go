@@ -97,6 +97,8 @@ type StoreSnapshot interface {
 	FindSummary(key []byte) []byte
 	// Prefetch makes reads of keys that follow at once faster. It waits for no I/O and retains nothing.
 	Prefetch(keys [][]byte)
+	// PrefetchIndex is the part of Prefetch that needs no system call.
+	PrefetchIndex(keys [][]byte)
 	// ScanKeys visits the keys in [start, end) in ascending order, and reads no value. visit may retain them.
 	ScanKeys(start, end []byte, visit func(key []byte))
 	// MatchesChecksum reports whether value has the checksum that was stored for key. A forged value can.

@@ -152,7 +152,9 @@ func TestEqualReadsWithRequestIDsAreNotAggregated(t *testing.T) {
 	defer recorder.Start()()
 	var batch audit.ReadBuffer
 	for index := range uint16(3) {
-		origin := audit.ReadOrigin{TimeMs: time.Now().UnixMilli(), Reader: testReader.ID, Request: audit.RequestID{1}, Index: index}
+		origin := audit.ReadOrigin{
+			TimeMs: time.Now().UnixMilli(), Reader: testReader.ID, Request: audit.RequestID{1}, Index: index,
+		}
 		batch.AppendQuery(&origin, buildGet("org1/default/key"), nil)
 	}
 	recorder.RecordReads(&batch)

@@ -80,6 +80,8 @@ func (v *storeVersion) findValue(buffer, key []byte, readValue valueReader) (val
 	return value, attributeDamage(key, err)
 }
 
+func (v *storeVersion) PrefetchIndex(keys [][]byte) { v.index.Prefetch(keys) }
+
 func (v *storeVersion) Prefetch(keys [][]byte) {
 	v.index.Prefetch(keys)
 	if len(keys) > 1 {
