@@ -36,3 +36,4 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1740-gateway-that-delays-each-window](1740-gateway-that-delays-each-window.md) | A gateway delayed each window of an upload by less than the limit for a move |
 | [1710-panic-after-a-lost-route](1710-panic-after-a-lost-route.md) | A host panicked 6 s after it lost its route (`fix6-21`) |
 | [2120-two-penalized-gateways](2120-two-penalized-gateways.md) | A channel alternated between two gateways that pass only probes |
+| [2283-fallback-ended-at-tcp](2283-fallback-ended-at-tcp.md) | The fallback between addresses ended at the TCP connection |

@@ -69,7 +69,7 @@ func (p Policy) Apply() {
 	var address uintptr
 	var memoryBytes uint64
 	if p.hugePageBytes > 0 && !hasHugePages.Swap(true) {
-		memoryBytes = GetMemoryBytes()
+		memoryBytes = getHeapLimitBytes()
 		p.hugePageBytes = min(p.hugePageBytes, memoryBytes/4)
 		address = reserveHugePages(p.hugePageBytes)
 		// Otherwise the runtime would release that range in the background, as the heap grows into it.

@@ -8,12 +8,12 @@ import (
 	"sync"
 )
 
-// Reserve collects garbage, and lets the heap grow by about byteCount, or an eighth of the machine's
-// memory if that is less, before each later collection. It touches those pages now, since a page fault
+// Reserve collects garbage, and lets the heap grow by about byteCount, or an eighth of the heap's
+// limit if that is less, before each later collection. It touches those pages now, since a page fault
 // can take a millisecond in a virtual machine. If GOGC is set, it only collects garbage.
 func Reserve(byteCount uint64) {
 	runtime.GC()
-	if byteCount = min(byteCount, GetMemoryBytes()/8); byteCount == 0 || os.Getenv("GOGC") != "" {
+	if byteCount = min(byteCount, getHeapLimitBytes()/8); byteCount == 0 || os.Getenv("GOGC") != "" {
 		return
 	}
 	reserve.mutex.Lock()
@@ -50,9 +50,9 @@ func applyReserve() {
 }
 
 // SuspendCollections prevents collections until resume is called, unless the process reaches a third of
-// the machine's memory. It has no effect if GOGC is set.
+// the heap's limit. It has no effect if GOGC is set.
 func SuspendCollections() (resume func()) {
-	memoryBytes := GetMemoryBytes()
+	memoryBytes := getHeapLimitBytes()
 	if memoryBytes == 0 || os.Getenv("GOGC") != "" {
 		return func() {}
 	}

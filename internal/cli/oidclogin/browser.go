@@ -52,7 +52,9 @@ func (f *Flow) RunBrowserFlow(ctx context.Context, showURL func(authorizationURL
 		return "", newRefusal(query.Get("error"), query.Get("error_description"))
 	}
 	ctx = oidc.ClientContext(ctx, f.httpClient)
-	response, err := oauth.Exchange(ctx, query.Get("code"), oauth2.VerifierOption(verifier))
+	response, err := tryAuthStyles(&oauth, func() (*oauth2.Token, error) {
+		return oauth.Exchange(ctx, query.Get("code"), oauth2.VerifierOption(verifier))
+	})
 	if err != nil {
 		return "", describeRequestError("redeem the authorization code", err)
 	}

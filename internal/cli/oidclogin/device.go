@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -22,7 +23,9 @@ func (f *Flow) RunDeviceFlow(ctx context.Context, showCode func(verificationURL,
 	ctx = oidc.ClientContext(ctx, f.httpClient)
 	// RFC 8628 has no PKCE, but Keycloak can require it. Other providers must ignore unknown parameters (section 3.1).
 	verifier := oauth2.GenerateVerifier()
-	authorization, err := f.requestDeviceCode(ctx, oauth2.S256ChallengeOption(verifier))
+	authorization, err := tryAuthStyles(&f.oauth, func() (*oauth2.DeviceAuthResponse, error) {
+		return f.requestDeviceCode(ctx, oauth2.S256ChallengeOption(verifier))
+	})
 	if err != nil {
 		return "", describeRequestError("request a device code", err)
 	}
@@ -32,7 +35,9 @@ func (f *Flow) RunDeviceFlow(ctx context.Context, showCode func(verificationURL,
 	}
 	showCode(verificationURL, authorization.UserCode)
 	authorization.Interval = min(max(authorization.Interval, 0), maxPollIntervalSeconds) // The library panics below 0.
-	response, err := f.oauth.DeviceAccessToken(ctx, authorization, oauth2.VerifierOption(verifier))
+	response, err := tryAuthStyles(&f.oauth, func() (*oauth2.Token, error) {
+		return f.oauth.DeviceAccessToken(ctx, authorization, oauth2.VerifierOption(verifier))
+	})
 	if err != nil {
 		return "", describeRequestError("wait for the device code's approval", err)
 	}
@@ -47,7 +52,10 @@ func (f *Flow) requestDeviceCode(
 			err = fmt.Errorf("the response is malformed: %v", cause)
 		}
 	}()
-	if f.oauth.ClientSecret != "" { // The library omits it from this request.
+	// The library omits the client's secret from this request.
+	if f.oauth.Endpoint.AuthStyle == oauth2.AuthStyleInHeader {
+		ctx = oidc.ClientContext(ctx, &http.Client{Transport: basicAuthTransport{f.httpClient.Transport, &f.oauth}})
+	} else if f.oauth.ClientSecret != "" {
 		options = append(options, oauth2.SetAuthURLParam("client_secret", f.oauth.ClientSecret))
 	}
 	return f.oauth.DeviceAuth(ctx, options...)

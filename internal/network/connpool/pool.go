@@ -8,9 +8,9 @@ package connpool
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,8 +53,10 @@ type Pool struct {
 	members atomic.Pointer[membership.MemberList]
 	watches watchSet
 	rewind  rewindTracker
-	// dialTCP is transport.DialTCP, except in tests.
-	dialTCP func(ctx context.Context, address string, timeout time.Duration) (net.Conn, error)
+	// dialProtocol is transport.DialProtocol, except in tests.
+	dialProtocol func(
+		context.Context, string, *tls.Config, time.Duration, transport.HandshakeFunc[*transport.Conn],
+	) (*transport.Conn, error)
 
 	lifetime   context.Context // Ends in driver.close.
 	cancel     context.CancelFunc
@@ -68,7 +70,7 @@ func NewPool(config Config) *Pool {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	pool := &Pool{config: config, dialTCP: transport.DialTCP}
+	pool := &Pool{config: config, dialProtocol: transport.DialProtocol[*transport.Conn]}
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
 	pool.members.Store(config.Members)

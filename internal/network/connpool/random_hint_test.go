@@ -37,7 +37,7 @@ func startMemoryCluster(t *testing.T) *memoryCluster {
 	cluster, err := replicatest.NewCluster(time.Now, nil)
 	require.NoError(t, err)
 	c := &memoryCluster{Cluster: cluster, pool: NewPool(Config{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList})}
-	c.pool.dialTCP = c.dialGateway
+	c.pool.dialProtocol = c.dialGateway
 	resetWaiters := func() { waiters = sync.Pool{New: waiters.New} } // A channel must not enter or leave a bubble.
 	resetWaiters()
 	t.Cleanup(resetWaiters)
@@ -54,7 +54,10 @@ func startMemoryCluster(t *testing.T) *memoryCluster {
 	return c
 }
 
-func (c *memoryCluster) dialGateway(_ context.Context, address string, _ time.Duration) (net.Conn, error) {
+func (c *memoryCluster) dialGateway(
+	ctx context.Context, address string, clientConfig *tls.Config, _ time.Duration,
+	handshake transport.HandshakeFunc[*transport.Conn],
+) (*transport.Conn, error) {
 	gateway := &channeltest.Gateway{Reachable: 1<<len(c.links) - 1}
 	gateway.GetCertificate = func(member int) *tls.Certificate {
 		return transport.NewCertificate(c.Replicas[member].ChannelKey.PrivateKey, c.Replicas[member].ChannelKey.Chain)
@@ -71,7 +74,7 @@ func (c *memoryCluster) dialGateway(_ context.Context, address string, _ time.Du
 			gateway.ServeHost(c.pool.lifetime, conn)
 		}
 	}()
-	return dialed, nil
+	return handshake(ctx, dialed, clientConfig)
 }
 
 func (c *memoryCluster) sendHint(member int, subscription uint32, sequence uint64) {

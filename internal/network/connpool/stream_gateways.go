@@ -2,6 +2,7 @@ package connpool
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"time"
@@ -51,14 +52,11 @@ func (d *streamDriver) connectGateway(ctx context.Context, dial *router.Dial) (*
 	} else {
 		address, member = d.getAddress(dial.Members, dial.Member), dial.Member
 	}
-	dialContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	tcp, err := d.dialTCP(dialContext, address, connectTimeout)
-	if err != nil {
-		return nil, err
+	handshake := func(ctx context.Context, tcp net.Conn, config *tls.Config) (*transport.Conn, error) {
+		return gatewaynet.ConnectHost(ctx, tcp, config, dial.IsNewHost, handshakeTimeout)
 	}
 	config := transport.NewClientConfig(transport.GatewayProtocol, dial.Members, member)
-	return gatewaynet.ConnectHost(ctx, tcp, config, dial.IsNewHost, handshakeTimeout)
+	return d.dialProtocol(ctx, address, config, connectTimeout, handshake)
 }
 
 // serveGateway returns why the connection failed or ended.

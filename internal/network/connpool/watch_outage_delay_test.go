@@ -31,7 +31,7 @@ func measureOutageDelays(t *testing.T, hostCount int) []time.Duration {
 	c, watches := startMemoryCluster(t), make([]*Watch, hostCount)
 	for index := range watches {
 		pool := NewPool(c.pool.config)
-		pool.dialTCP = c.dialGateway
+		pool.dialProtocol = c.dialGateway
 		t.Cleanup(pool.Close)
 		session := pool.NewSession(c.Companies[0].Operator.Credential)
 		watch, err := session.Watch(t.Context(), "org1/default/password", Cursor{})

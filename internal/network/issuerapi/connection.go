@@ -2,7 +2,6 @@ package issuerapi
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -164,14 +163,14 @@ func (e *endpoint) exchangeOnce(ctx context.Context, call pendingCall, stall sta
 func (e *endpoint) exchangeOnNewConnection(
 	ctx context.Context, call pendingCall, stall stallTimer,
 ) (*wire.IssuerResponse, error) {
-	wasQueued := false
+	var wasQueued atomic.Bool
 	dialed, err := e.dialIssuer(ctx, !call.admissionTime.IsZero(), func() {
-		wasQueued = true
+		wasQueued.Store(true)
 		call.onQueued()
 		stall.Reset(queuedTimeout)
 	})
 	if err != nil {
-		if wasQueued && !errors.Is(context.Cause(ctx), context.Canceled) {
+		if wasQueued.Load() && !errors.Is(context.Cause(ctx), context.Canceled) {
 			e.retries.Postpone(queuedTimeout)
 		}
 		return nil, err
@@ -253,12 +252,6 @@ func (e *endpoint) dialIssuer(ctx context.Context, isLogin bool, onQueued func()
 	if isLogin {
 		transport.MarkNewSession(tlsConfig)
 	}
-	var certificates []*x509.Certificate
-	verifyConnection := tlsConfig.VerifyConnection
-	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		certificates = state.PeerCertificates
-		return verifyConnection(state)
-	}
 	options := transport.Options{MaxFrameBytes: maxResponseBytes, OnQueued: onQueued}
 	dialed, err := transport.Dial(ctx, e.address, tlsConfig, options)
 	if errors.Is(err, transport.ErrWrongMember) || errors.Is(err, pki.ErrUntrustedChain) || errors.Is(err, pki.ErrWrongRole) {
@@ -267,7 +260,7 @@ func (e *endpoint) dialIssuer(ctx context.Context, isLogin bool, onQueued func()
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: dialed, certificates: certificates, members: members}, nil
+	return &connection{Conn: dialed, certificates: dialed.GetPeerCertificates(), members: members}, nil
 }
 
 func (e *endpoint) takeIdleConnection() *connection {

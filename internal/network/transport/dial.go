@@ -3,9 +3,12 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -13,6 +16,8 @@ import (
 const (
 	// nextAddressDelay is how long one address of a name is dialed alone (RFC 8305).
 	nextAddressDelay = 250 * time.Millisecond
+	// nextHandshakeDelay is how long a handshake runs alone. It is longer, because each one costs a server a signature.
+	nextHandshakeDelay = time.Second
 	// lookupInterval bounds the rate of one name's lookups, however often it is dialed.
 	lookupInterval = time.Second
 	// lookupTimeout outlasts the resolver's timeouts for several name servers.
@@ -21,64 +26,119 @@ const (
 	maxRefreshDelay = 100 * time.Millisecond
 )
 
-// processNames holds only names from configuration files and member lists, so it needs no eviction.
+// processNames holds only names from configuration files, member lists and identity providers, so it needs no eviction.
 var processNames = &nameCache{lookUpHost: net.DefaultResolver.LookupHost, lookups: map[string]*nameLookup{}}
 
 // DialTCP connects to any IP address of address. connectTimeout, unless it is zero, bounds the attempt at each of them.
 // It does not bound the lookup of the name, which also continues after ctx has ended, and then serves the next dial.
+// A caller that continues with a handshake uses DialProtocol instead.
 func DialTCP(ctx context.Context, address string, connectTimeout time.Duration) (net.Conn, error) {
 	dialer := &net.Dialer{Timeout: connectTimeout}
-	host, port, _ := net.SplitHostPort(address) // The dialer reports a malformed address.
-	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+	connect := func(ctx context.Context, address string, _ func()) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", address)
 	}
-	addresses, err := processNames.resolveName(ctx, host)
-	if err != nil {
-		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
-	}
-	return dialAnyAddress(ctx, addresses, func(ctx context.Context, ip string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip, port))
-	})
+	return dialName(ctx, address, connect, func(conn net.Conn) { _ = conn.Close() })
 }
 
-// dialAnyAddress starts the next attempt after each failure or nextAddressDelay. It returns the first connection, or the first error.
-func dialAnyAddress(
-	ctx context.Context, addresses []string, dial func(context.Context, string) (net.Conn, error),
-) (conn net.Conn, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type attempt struct {
-		conn net.Conn
-		err  error
+// HandshakeFunc completes a handshake on tcp, or closes tcp. It must return when ctx ends, and not retain ctx.
+type HandshakeFunc[Connection any] func(ctx context.Context, tcp net.Conn, config *tls.Config) (Connection, error)
+
+// DialProtocol returns the first connection to any IP address of address whose handshake succeeds, because a proxy
+// without a backend accepts TCP connections too. Handshakes can overlap. Each gets a copy of config with the host
+// as its server name, by which a proxy may route. connectTimeout is as in DialTCP.
+func DialProtocol[Connection interface{ Close() }](
+	ctx context.Context, address string, config *tls.Config, connectTimeout time.Duration,
+	handshake HandshakeFunc[Connection],
+) (Connection, error) {
+	host, _, _ := net.SplitHostPort(address) // The dialer reports a malformed address.
+	dial := func(ctx context.Context, address string, onConnected func()) (none Connection, _ error) {
+		tcp, err := DialTCP(ctx, address, connectTimeout)
+		if err != nil {
+			return none, err
+		}
+		onConnected()
+		named := config.Clone()
+		named.ServerName, named.NextProtos = host, slices.Clone(config.NextProtos)
+		return handshake(ctx, tcp, named)
 	}
-	attempts, isDecided := make(chan attempt), make(chan struct{})
-	defer close(isDecided)
-	runAttempt := func(address string) {
-		conn, err := dial(ctx, address)
-		select {
-		case attempts <- attempt{conn, err}:
-		case <-isDecided:
-			if err == nil {
-				_ = conn.Close()
+	return dialName(ctx, address, dial, func(conn Connection) { conn.Close() })
+}
+
+// attemptFunc dials one IP address. It calls onConnected at most once, if it continues with a handshake.
+type attemptFunc[Connection any] func(ctx context.Context, address string, onConnected func()) (Connection, error)
+
+// dialName resolves the host of address, and calls dialAnyAddress.
+func dialName[Connection any](
+	ctx context.Context, address string, dial attemptFunc[Connection], closeConnection func(Connection),
+) (none Connection, _ error) {
+	host, port, _ := net.SplitHostPort(address) // The dialer reports a malformed address.
+	if _, err := netip.ParseAddr(host); err == nil || host == "" {
+		return dial(ctx, address, func() {})
+	}
+	ips, err := processNames.resolveName(ctx, host)
+	if err != nil {
+		return none, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	addresses := make([]string, len(ips))
+	for index, ip := range ips {
+		addresses[index] = net.JoinHostPort(ip, port)
+	}
+	return dialAnyAddress(ctx, addresses, dial, closeConnection)
+}
+
+// dialAnyAddress starts the next attempt after each failure, after nextAddressDelay without a TCP connection, or after
+// nextHandshakeDelay with one. Once all attempts have ended, it returns the first connection, or else the first error
+// of a handshake, or else the first error.
+func dialAnyAddress[Connection any](
+	ctx context.Context, addresses []string, dial attemptFunc[Connection], closeConnection func(Connection),
+) (none Connection, _ error) {
+	type attempt struct {
+		conn         Connection
+		err          error
+		hasConnected bool
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	attempts, nextStart := make(chan attempt, len(addresses)), time.NewTimer(0)
+	startedCount, endedCount := 0, 0
+	defer func() {
+		for cancel(); endedCount < startedCount; endedCount++ {
+			if late := <-attempts; late.err == nil {
+				closeConnection(late.conn)
 			}
 		}
+	}()
+	runAttempt := func(address string) {
+		var result attempt
+		result.conn, result.err = dial(ctx, address, func() {
+			result.hasConnected = true
+			nextStart.Reset(nextHandshakeDelay)
+		})
+		attempts <- result
 	}
-	for startedCount, failedCount := 0, 0; failedCount < len(addresses); {
-		var nextStart <-chan time.Time
-		if startedCount < len(addresses) {
-			go runAttempt(addresses[startedCount])
-			startedCount, nextStart = startedCount+1, time.After(nextAddressDelay)
-		}
+	var firstErr, handshakeErr error
+	for endedCount < len(addresses) {
 		select {
-		case <-nextStart:
+		case <-nextStart.C:
 		case ended := <-attempts:
-			if ended.err == nil {
+			if endedCount++; ended.err == nil {
 				return ended.conn, nil
 			}
-			failedCount, err = failedCount+1, cmp.Or(err, ended.err)
+			if firstErr = cmp.Or(firstErr, ended.err); ended.hasConnected {
+				handshakeErr = cmp.Or(handshakeErr, ended.err)
+			}
+		}
+		if startedCount < len(addresses) {
+			nextStart.Reset(nextAddressDelay)
+			go runAttempt(addresses[startedCount])
+			startedCount++
 		}
 	}
-	return nil, err
+	return none, cmp.Or(handshakeErr, firstErr)
+}
+
+// GetPeerCertificates returns the chain that the server has presented.
+func (c *Conn) GetPeerCertificates() []*x509.Certificate {
+	return c.tls.ConnectionState().PeerCertificates
 }
 
 // nameCache holds the latest lookup of each name. It is safe for concurrent use.

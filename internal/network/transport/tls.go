@@ -127,12 +127,12 @@ func newConfig(names []string) *tls.Config {
 }
 
 // Dial connects to address and completes the handshake. ctx bounds both, and nothing afterwards.
+// The callbacks of config and options.OnQueued must be safe for concurrent use.
 func Dial(ctx context.Context, address string, config *tls.Config, options Options) (*Conn, error) {
-	tcp, err := DialTCP(ctx, address, 0)
-	if err != nil {
-		return nil, err
+	handshake := func(ctx context.Context, tcp net.Conn, config *tls.Config) (*Conn, error) {
+		return Connect(ctx, tcp, config, options)
 	}
-	return Connect(ctx, tcp, config, options)
+	return DialProtocol(ctx, address, config, 0, handshake)
 }
 
 // Connect completes the client's side of the handshake on tcp, and closes tcp if that fails.

@@ -19,6 +19,8 @@ const (
 	maxWorkloadSubscriptionCount = 256
 	maxEventPatternBytes         = 256
 	tokenCheckInterval           = time.Second
+	// pingInterval is below the idle timeouts of common proxies, which start at 30 s.
+	pingInterval = 20 * time.Second
 	// maxCloseReasonBytes is what a WebSocket's close frame holds.
 	maxCloseReasonBytes = 123
 )
@@ -53,7 +55,9 @@ func subscribeToEvents(c *call) error {
 		return nil // Accept has responded.
 	}
 	protectConnection(c.request.Context()) // The upgrade has made it evictable.
-	response := classifyError(c.streamEvents(connection.CloseRead(c.request.Context()), connection, feed, pattern))
+	ctx := connection.CloseRead(c.request.Context())
+	go sendPings(ctx, connection)
+	response := classifyError(c.streamEvents(ctx, connection, feed, pattern))
 	status := websocket.StatusTryAgainLater
 	if response.status == http.StatusForbidden {
 		status = websocket.StatusPolicyViolation
@@ -61,6 +65,21 @@ func subscribeToEvents(c *call) error {
 	reason := strings.ToValidUTF8(response.message[:min(len(response.message), maxCloseReasonBytes)], "")
 	_ = connection.Close(status, reason) // Fails only if the client has gone.
 	return nil
+}
+
+// sendPings keeps proxies from closing an idle connection, until ctx ends. It needs no pong, because many clients
+// send those only while they read.
+func sendPings(ctx context.Context, connection *websocket.Conn) {
+	for ticker := time.NewTicker(pingInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			pongContext, cancel := context.WithTimeout(ctx, pingInterval)
+			_ = connection.Ping(pongContext)
+			cancel()
+		}
+	}
 }
 
 // parseSubscription returns the pattern of event types, in which * is the only special character.

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/network/unixsocket"
@@ -41,15 +42,24 @@ func isLoopbackHost(host string) bool {
 }
 
 // buildTLSConfig reads the files at each handshake, so a renewed server certificate needs no restart.
+// The previous pair stays in use while only one of the files has been replaced.
 func buildTLSConfig(certificatePath, keyPath string) *tls.Config {
+	var lastPair atomic.Pointer[tls.Certificate]
+	loadPair := func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		if err == nil {
+			lastPair.Store(&pair)
+		} else if previous := lastPair.Load(); previous != nil {
+			return previous, nil
+		}
+		return &pair, err
+	}
+	_, _ = loadPair(nil) // The configuration's check has reported any error.
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		// The handshake proves possession of the client's key. The replicas verify its chain at login.
-		ClientAuth: tls.RequestClientCert,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
-			return &certificate, err
-		},
+		ClientAuth:     tls.RequestClientCert,
+		GetCertificate: loadPair,
 	}
 }
 
@@ -58,7 +68,7 @@ func (a *Agent) checkOrigin(request *http.Request) error {
 	if request.Header["Origin"] != nil || request.Header["Sec-Fetch-Site"] != nil {
 		return newStatusError(http.StatusForbidden, "permission denied: the agent does not serve browsers")
 	}
-	if !a.checksHost {
+	if !a.checksHost || request.Host == "" { // Every browser sends a Host, but a health check in HTTP/1.0 need not.
 		return nil
 	}
 	host, _, err := net.SplitHostPort(request.Host)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -145,13 +147,13 @@ func (p *peerLinks) buildOptions() transport.Options {
 func (p *peerLinks) dialMember(ctx context.Context, member int, options transport.Options) (*transport.Conn, error) {
 	members := p.members.Load()
 	entry := members.Members[member]
-	tcp, err := transport.DialTCP(ctx, cmp.Or(p.dialAddresses[entry.Name], entry.PeerAddress), peerDialTimeout)
-	if err != nil {
-		return nil, err
+	handshake := func(ctx context.Context, tcp net.Conn, config *tls.Config) (*transport.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, peerHandshakeTimeout)
+		defer cancel()
+		return transport.Connect(ctx, tcp, config, options)
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerHandshakeTimeout)
-	defer cancel()
-	conn, err := transport.Connect(ctx, tcp, transport.NewClientConfig(transport.PeerProtocol, members, member), options)
+	conn, err := transport.DialProtocol(ctx, cmp.Or(p.dialAddresses[entry.Name], entry.PeerAddress),
+		transport.NewClientConfig(transport.PeerProtocol, members, member), peerDialTimeout, handshake)
 	if err == nil {
 		p.monitor.handshakeCount.Add(1)
 	}

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -42,6 +43,9 @@ type postgreSQLEngine struct {
 	guard *loginGuard
 	// hostGuards remember each host's refusal of the URL's password, which guard ignores while a host is unavailable.
 	hostGuards []loginGuard
+	// lastParsed is the last valid result of parsing connection, which reads the files that it names.
+	connection string
+	lastParsed atomic.Pointer[pgconn.Config]
 }
 
 func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
@@ -59,12 +63,25 @@ func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
 	settings.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec // A pooler may lack prepared statements.
 	settings.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"    // The quoting of names assumes it.
 	settings.ConnConfig.RuntimeParams["application_name"] = "heptad-rotator"
-	hostGuards := make([]loginGuard, len(splitHosts(&settings.ConnConfig.Config)))
+	e := &postgreSQLEngine{guard: newLoginGuard()}
+	e.hostGuards = make([]loginGuard, len(splitHosts(&settings.ConnConfig.Config)))
+	e.connection = parsed.String()
+	e.lastParsed.Store(settings.ConnConfig.Config.Copy())
 	settings.BeforeConnect = func(ctx context.Context, connection *pgx.ConnConfig) error {
-		return selectPrimary(ctx, &connection.Config, hostGuards)
+		e.reloadTLSFiles(&connection.Config)
+		return selectPrimary(ctx, &connection.Config, e.hostGuards)
 	}
-	pool, err := pgxpool.NewWithConfig(context.Background(), settings)
-	return &postgreSQLEngine{pool: pool, guard: newLoginGuard(), hostGuards: hostGuards}, err
+	e.pool, err = pgxpool.NewWithConfig(context.Background(), settings)
+	return e, err
+}
+
+// reloadTLSFiles gives settings the last valid content of the URL's CA, certificate and key files.
+func (e *postgreSQLEngine) reloadTLSFiles(settings *pgconn.Config) {
+	if parsed, err := pgconn.ParseConfig(e.connection); err == nil {
+		e.lastParsed.Store(parsed)
+	}
+	current := e.lastParsed.Load().Copy()
+	settings.TLSConfig, settings.Fallbacks = current.TLSConfig, current.Fallbacks
 }
 
 func (e *postgreSQLEngine) Close() { e.pool.Close() }
@@ -183,6 +200,7 @@ func (e *postgreSQLEngine) CheckLogin(ctx context.Context, request Request) erro
 
 func (e *postgreSQLEngine) logInAsUser(ctx context.Context, request Request) error {
 	settings := &e.pool.Config().ConnConfig.Config
+	e.reloadTLSFiles(settings)
 	if request.Username == settings.User { // The engine's password may have ended, so the request's finds the primary.
 		logIn := func(hostGuards []loginGuard) error {
 			if err := selectPrimary(ctx, settings, hostGuards); err != nil {
