@@ -17,17 +17,18 @@ var errCheckInProgress = fmt.Errorf("%w: the previous watch_check is not answere
 
 type pendingCheck struct{ requestID, fromSequence uint64 }
 
-// checkSummary lets the checks of an idle host skip its subscriptions.
+// checkSummary describes the subscriptions that are not recent, so a check costs only as much as has changed for its
+// host. A change of a topic or of a namespace's access makes its subscriptions recent. Rarer events end the summary.
 type checkSummary struct {
-	// isValid reports that all were authorized and in their idle lists, and that none has left its list since.
-	isValid                    bool
-	lastChange, accessSequence uint64
+	isValid bool
+	// lastChange is the highest of theirs, and globalAccessSequence the Tracker's when they were known to be authorized.
+	lastChange, globalAccessSequence uint64
 	// notAfter is the earliest of their readers.
 	notAfter time.Time
 }
 
 // HandleCheck states which subscriptions may have changed since check.FromSequence, as of every block whose writes
-// the replica has confirmed. It returns the reason for a refusal.
+// the replica has confirmed. It queues the status now or from a job, or returns the reason for a refusal.
 func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effects Effects) error {
 	if s.setDigest == nil {
 		s.setDigest = quorum.ComputeWatchSetDigest(slices.Collect(maps.Keys(s.subscriptions)))
@@ -42,8 +43,8 @@ func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effec
 		return errCheckInProgress
 	}
 	s.tracker.applyQueuedChanges()
-	status := s.buildStatus(check.FromSequence, effects.GetTime(), &s.unauthorized)
-	isDeferred := s.hasJob || len(s.unauthorized) > 0
+	status := s.buildStatus(check.FromSequence, effects.GetTime(), true)
+	isDeferred := s.hasJob || s.unauthorized != 0
 	if isDeferred {
 		s.check = &pendingCheck{requestID: requestID, fromSequence: check.FromSequence}
 	}
@@ -53,28 +54,45 @@ func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effec
 	return nil
 }
 
-// buildStatus moves the subscriptions that are not known to be authorized to unauthorized, unless that is nil.
-// It requires Tracker.mutex.
-func (s *Subscriber) buildStatus(fromSequence uint64, now time.Time, unauthorized *subscriptionList) *wire.WatchStatus {
+// buildStatus requires Tracker.mutex. If authorizes is set, the subscriptions that are not known to be authorized
+// then wait for the job.
+func (s *Subscriber) buildStatus(fromSequence uint64, now time.Time, authorizes bool) *wire.WatchStatus {
 	t, summary := s.tracker, &s.summary
-	status := &wire.WatchStatus{HasEqualSet: true, Sequence: t.sequence}
-	if summary.isValid && max(summary.lastChange, t.skippedSequence) < fromSequence && summary.accessSequence == t.anyAccessSequence && !now.After(summary.notAfter) {
-		return status
+	isCovered := summary.isValid && summary.lastChange < fromSequence &&
+		summary.globalAccessSequence == t.globalAccessSequence && !now.After(summary.notAfter)
+	if !isCovered {
+		s.resetSummary()
 	}
-	*summary = checkSummary{isValid: len(s.pending)+len(s.unauthorized) == 0, accessSequence: t.anyAccessSequence}
-	for id, entry := range s.subscriptions {
-		lastChange := max(entry.topic.sequence, t.skippedSequence)
+	status := &wire.WatchStatus{HasEqualSet: true, Sequence: t.sequence}
+	for index, entry := range t.iterateList(checkLink, s.recent) {
+		lastChange := t.getLastChange(entry)
 		if !t.isStillAuthorized(entry, now) {
-			if lastChange = math.MaxUint64; unauthorized != nil {
-				entry.moveTo(unauthorized)
+			if lastChange = math.MaxUint64; authorizes {
+				t.setHintState(index, hintUnauthorized)
 			}
 		}
 		if lastChange >= fromSequence {
-			status.Subscriptions, status.LastChanges = append(status.Subscriptions, id), append(status.LastChanges, lastChange)
-		}
-		if summary.lastChange = max(summary.lastChange, lastChange); summary.notAfter.IsZero() || entry.reader.NotAfter.Before(summary.notAfter) {
-			summary.notAfter = entry.reader.NotAfter
+			status.Subscriptions = append(status.Subscriptions, entry.id)
+			status.LastChanges = append(status.LastChanges, lastChange)
+		} else if entry.hintState == hintIdle {
+			summary.lastChange = max(summary.lastChange, lastChange)
+			t.setRecent(index, false)
 		}
 	}
 	return status
+}
+
+// resetSummary makes all subscriptions recent.
+func (s *Subscriber) resetSummary() {
+	t := s.tracker
+	s.summary = checkSummary{isValid: true, globalAccessSequence: t.globalAccessSequence}
+	for _, number := range slices.Sorted(maps.Keys(s.sessions)) {
+		current := t.sessions.get(s.sessions[number])
+		if notAfter := current.reader.NotAfter; s.summary.notAfter.IsZero() || notAfter.Before(s.summary.notAfter) {
+			s.summary.notAfter = notAfter
+		}
+		for index := range t.iterateList(sessionLink, current.subscriptions) {
+			t.setRecent(index, true)
+		}
+	}
 }

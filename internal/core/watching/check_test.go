@@ -26,7 +26,7 @@ func startIdleHost(t *testing.T) *testHost {
 	host := newFixture(t).addHost(testKey, testPrefix)
 	host.runRound()
 	host.requireLastChanges(11, map[uint32]uint64{})
-	require.True(t, host.subscriber.summary.isValid)
+	require.Zero(t, host.subscriber.recent)
 	host.authorizationCount = 0
 	return host
 }
@@ -34,23 +34,24 @@ func startIdleHost(t *testing.T) *testHost {
 func TestR6CheckOfIdleHostReadsNoState(t *testing.T) {
 	host := startIdleHost(t)
 	host.executeBlock(node.Changes{AccessScopes: []string{"org1/other"}}, testKey+"2")
-	host.effects.Now = host.effects.Now.Add(time.Minute)
+	host.now = host.now.Add(time.Minute)
 	host.requireLastChanges(11, map[uint32]uint64{})
 	require.Zero(t, host.authorizationCount)
 }
 
 const testReaderID = "spiffe://org1/workload/reader"
 
-func TestR6RevokedIDsCostOtherReadersNoAuthorizationUpToTheirLimit(t *testing.T) {
+func TestR6RevocationOfOtherReadersLeavesNothingToCheck(t *testing.T) {
 	host := startIdleHost(t)
-	host.identity.ID = testReaderID
-	for index := range maxRevokedIDCount + 1 {
-		require.Zero(t, host.authorizationCount)
-		host.executeBlock(node.Changes{AccessScopes: []string{fmt.Sprint(testReaderID, index)}})
+	for index := range 5000 {
+		host.executeBlock(node.Changes{AccessScopes: []string{fmt.Sprint(testReaderID, index), "org1/other"}})
+		host.runRound()
+		require.True(t, host.subscriber.summary.isValid)
+		require.Equal(t, host.tracker.globalAccessSequence, host.subscriber.summary.globalAccessSequence)
+		require.Zero(t, host.subscriber.recent)
 		host.requireLastChanges(11, map[uint32]uint64{})
 	}
-	require.Equal(t, 2, host.authorizationCount)
-	require.Empty(t, host.tracker.revocationSequences)
+	require.Zero(t, host.authorizationCount)
 }
 
 func TestR6CheckListsChangesBeforeAndAfterTheirHints(t *testing.T) {
@@ -95,8 +96,8 @@ func TestR6CheckStatesNothingAfterRefusedOrDroppedSubscription(t *testing.T) {
 
 	host = startIdleHost(t)
 	host.quota.Limit, host.setDigest = 0, quorum.ComputeWatchSetDigest([]uint32{0, 1, 2})
-	require.ErrorIs(t, host.subscriber.Subscribe(&wire.Subscribe{Subscription: 2, KeyOrPrefix: testKey},
-		host.effects.Now), service.ErrOverloaded)
+	err := host.subscriber.Subscribe(&wire.Subscribe{Subscription: 2, KeyOrPrefix: testKey}, host.now)
+	require.ErrorIs(t, err, service.ErrOverloaded)
 	require.False(t, host.requestStatus(11).HasEqualSet)
 }
 
@@ -104,7 +105,6 @@ func TestR6CheckStatesNothingAfterRefusedOrDroppedSubscription(t *testing.T) {
 func TestR6CheckListsEveryUnauthorizedSubscription(t *testing.T) {
 	for _, scope := range []string{"org1/first", state.AllNamespaces, testReaderID} {
 		host := startIdleHost(t)
-		host.identity.ID = testReaderID
 		host.deniedName, host.hintCount = testKey, 0
 		host.executeBlock(node.Changes{AccessScopes: []string{scope}})
 		host.requireLastChanges(11, map[uint32]uint64{0: math.MaxUint64})
@@ -115,7 +115,7 @@ func TestR6CheckListsEveryUnauthorizedSubscription(t *testing.T) {
 	}
 	allUnauthorized := map[uint32]uint64{0: math.MaxUint64, 1: math.MaxUint64}
 	expired := startIdleHost(t)
-	expired.effects.Now = expired.identity.NotAfter.Add(1)
+	expired.now = expired.identity.NotAfter.Add(1)
 	expired.requireLastChanges(11, allUnauthorized)
 
 	held := startIdleHost(t)
@@ -138,6 +138,9 @@ func BenchmarkCheck(b *testing.B) {
 	f.runRound()
 	var memory runtime.MemStats
 	runtime.GC()
+	startTime := time.Now()
+	runtime.GC()
+	collectionTime := time.Since(startTime)
 	runtime.ReadMemStats(&memory)
 	for _, isIdle := range []bool{false, true} {
 		b.Run(fmt.Sprint("is_idle=", isIdle), func(b *testing.B) {
@@ -146,6 +149,7 @@ func BenchmarkCheck(b *testing.B) {
 				host.subscriber.summary.isValid = host.subscriber.summary.isValid && isIdle
 				host.requestStatus(11)
 			}
+			b.ReportMetric(collectionTime.Seconds()*1e3, "gc-ms")
 			b.ReportMetric(float64(memory.HeapAlloc)/float64(len(hosts)*len(names)), "bytes/watch")
 		})
 	}

@@ -19,26 +19,40 @@ import (
 type fixture struct {
 	t                  testing.TB
 	tracker            *Tracker
-	effects            testEffects
+	now                time.Time
 	sequence           uint64
 	deniedName         string
 	readErr            error
 	authorizationCount int
 	jobs               []func(Effects) bool
+	// changes has the last block that changed each key.
+	changes map[string]uint64
+	// onRead runs while the Tracker reads the state.
+	onRead func()
 }
 
 func newFixture(t testing.TB) *fixture {
-	f := &fixture{t: t, effects: testEffects{Now: time.Unix(1e9, 0)}, sequence: 9}
+	f := &fixture{t: t, now: time.Unix(1e9, 0), changes: map[string]uint64{}, sequence: 9}
 	f.tracker = NewTracker(f, func() {})
+	f.tracker.roundSubscriberCount = streamRoundSubscriberCount
 	f.executeBlock(node.Changes{SkippedSequence: 10})
 	f.runRound()
 	return f
 }
 
+func (f *fixture) GetTime() time.Time { return f.now }
+
 func (f *fixture) Read(_ *membership.Identity, query *wire.Query, _ uint64, _ bool) (*wire.ReadAnswer, error) {
 	result := &wire.QueryResult{Code: wire.Code_CODE_OK}
 	if f.authorizationCount++; query.GetChanges().KeyOrPrefix == f.deniedName {
 		result.Code = wire.Code_CODE_DENIED
+	}
+	if from := query.GetChanges().From; from != nil && f.changes[query.GetChanges().KeyOrPrefix] >= from.Sequence {
+		result.Changes = &wire.ChangePage{ChangeCount: 1}
+	}
+	if onRead := f.onRead; onRead != nil {
+		f.onRead = nil
+		defer onRead()
 	}
 	return &wire.ReadAnswer{ExecutedSequence: f.sequence, Result: wire.Encode(result)}, f.readErr
 }
@@ -48,6 +62,7 @@ func (f *fixture) executeBlock(changes node.Changes, keys ...string) (isComplete
 	f.sequence++
 	changes.Sequence = f.sequence
 	for _, key := range keys {
+		f.changes[key] = f.sequence
 		changes.Keys = append(changes.Keys, state.ChangedKey{Key: key, Sequence: f.sequence})
 	}
 	return f.tracker.SubmitChanges(changes)
@@ -55,15 +70,15 @@ func (f *fixture) executeBlock(changes node.Changes, keys ...string) (isComplete
 
 func (f *fixture) runJobs() {
 	for len(f.jobs) > 0 {
-		if !f.jobs[0](&f.effects) {
+		if !f.jobs[0](f) {
 			f.jobs = f.jobs[1:]
 		}
 	}
 }
 
 func (f *fixture) runRound() {
-	f.effects.Now = f.effects.Now.Add(RoundInterval)
-	f.tracker.RunRound(&f.effects)
+	f.now = f.now.Add(RoundInterval)
+	f.tracker.RunRound(f)
 	f.runJobs()
 }
 
@@ -79,8 +94,8 @@ type testHost struct {
 }
 
 func (h *testHost) GetIdentity(uint32, time.Time) *membership.Identity { return &h.identity }
-func (h *testHost) GetSubscriptionQuota() *accounting.Quota            { return &h.quota }
 func (h *testHost) SubmitJob(job func(Effects) bool)                   { h.jobs = append(h.jobs, job) }
+func (h *testHost) GetSubscriptionQuota() *accounting.Quota            { return &h.quota }
 
 func (h *testHost) QueueHints(hints *wire.Hints, _ Effects) {
 	h.hintCount, h.lastHints = h.hintCount+1, hints
@@ -93,11 +108,13 @@ func (h *testHost) QueueWatchStatus(_ uint64, status *wire.WatchStatus, _ Effect
 // addHost gives each subscription its index in names as its ID, and spreads them over 20 sessions.
 func (f *fixture) addHost(names ...string) *testHost {
 	host := &testHost{fixture: f, quota: accounting.Quota{Limit: math.MaxInt32}}
-	host.subscriber, host.identity.NotAfter = f.tracker.NewSubscriber(host), f.effects.Now.Add(time.Hour)
+	host.identity.ID = testReaderID
+	host.subscriber, host.identity.NotAfter = f.tracker.NewSubscriber(host), f.now.Add(time.Hour)
 	var ids []uint32
 	for id := range uint32(len(names)) {
 		ids = append(ids, id)
-		require.NoError(f.t, host.subscriber.Subscribe(&wire.Subscribe{Subscription: id, Session: id % 20, KeyOrPrefix: names[id]}, f.effects.Now))
+		request := &wire.Subscribe{Subscription: id, Session: id % 20, KeyOrPrefix: names[id]}
+		require.NoError(f.t, host.subscriber.Subscribe(request, f.now))
 	}
 	host.setDigest = quorum.ComputeWatchSetDigest(ids)
 	return host
@@ -105,7 +122,8 @@ func (f *fixture) addHost(names ...string) *testHost {
 
 func (h *testHost) requestStatus(fromSequence uint64) *wire.WatchStatus {
 	h.lastStatus = nil
-	if err := h.subscriber.HandleCheck(1, &wire.WatchCheck{SetDigest: h.setDigest, FromSequence: fromSequence}, &h.effects); err != nil {
+	check := &wire.WatchCheck{SetDigest: h.setDigest, FromSequence: fromSequence}
+	if err := h.subscriber.HandleCheck(1, check, h); err != nil {
 		h.t.Fatal(err)
 	}
 	h.runJobs()
@@ -122,7 +140,3 @@ func (h *testHost) requireLastChanges(fromSequence uint64, expected map[uint32]u
 	}
 	require.Equal(h.t, expected, listed)
 }
-
-type testEffects struct{ Now time.Time }
-
-func (e *testEffects) GetTime() time.Time { return e.Now }

@@ -37,7 +37,7 @@ func TestR6RareChangeIsHintedToAllHostsOverHalfASecond(t *testing.T) {
 	for _, host := range hosts {
 		hintCount += host.hintCount
 	}
-	require.Equal(t, len(hosts)+maxRoundSubscriberCount, hintCount) // Each subscription starts with a hint.
+	require.Equal(t, len(hosts)+streamRoundSubscriberCount, hintCount) // Each subscription starts with a hint.
 	for range roundsPerSecond / 2 {
 		f.runRound()
 	}
@@ -61,6 +61,18 @@ func TestRareChangeIsHintedToAllHostsInOneRound(t *testing.T) {
 	knownbugtest.ExpectFailure(t, `expected: 10000 actual : 400$`, func(t require.TestingT) {
 		require.Equal(t, len(hosts), hintedCount)
 	})
+}
+
+func TestR6RareChangeIsHintedToAllHostsInFourRoundsOfTheExchangePath(t *testing.T) {
+	f, hosts := startWatchingHosts(t, 10000)
+	f.tracker.roundSubscriberCount = exchangeRoundSubscriberCount
+	f.executeBlock(node.Changes{}, testKey)
+	for range 4 {
+		f.runRound()
+	}
+	for _, host := range hosts {
+		require.Equal(t, []uint64{f.sequence}, host.lastHints.Sequences)
+	}
 }
 
 func TestR6HintIntervalFollowsNumberOfBusyHosts(t *testing.T) {

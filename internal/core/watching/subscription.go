@@ -1,91 +1,45 @@
 package watching
 
 import (
-	"cmp"
-	"fmt"
-	"iter"
-	"maps"
+	"hash/maphash"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/accounting"
-	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const maxSubscriptionBytesPerConnection = 16 << 20
+// hintState names the list of hintLink that a subscription is in. Only an idle one is in its topic's, so further
+// changes cost nothing until its hint has been sent.
+type hintState uint8
 
-// Effects is the caller's state of one turn. The tracker takes the time from it, and passes it on to the Connection.
-type Effects interface{ GetTime() time.Time }
+const (
+	hintIdle hintState = iota
+	hintPending
+	hintUnauthorized
+)
 
-// Connection is a host's channel. The tracker holds no lock while it calls the last three methods.
-type Connection interface {
-	// GetIdentity returns nil for a session that is not open.
-	GetIdentity(session uint32, now time.Time) *membership.Identity
-	GetSubscriptionQuota() *accounting.Quota
-	// SubmitJob has workers call runTurn, in the share of the channel's account, until it returns false.
-	SubmitJob(runTurn func(effects Effects) (isUnfinished bool))
-	QueueHints(hints *wire.Hints, effects Effects)
-	QueueWatchStatus(requestID uint64, status *wire.WatchStatus, effects Effects)
-}
-
-// Subscriber holds the subscriptions of one connection. Calls of its methods must not overlap.
-type Subscriber struct {
-	tracker    *Tracker
-	connection Connection
-	quota      accounting.Quota
-	bySession  map[uint32]map[*subscription]struct{}
-	// setDigest is nil after a change of subscriptions.
-	setDigest []byte
-
-	// Tracker.mutex guards the rest. Only the methods change subscriptions, so they may read it without.
-	subscriptions map[uint32]*subscription
-	pending       subscriptionList
-	// unauthorized wait for the job that hasJob reports, as does check.
-	unauthorized subscriptionList
-	check        *pendingCheck
-	hasJob       bool
-	isWaiting    bool // It is in Tracker.waitingSubscribers.
-	pacer        quorum.Pacer
-	// roundTime is that of the latest round in which it was due.
-	roundTime time.Time
-	// isSpread reports that it waits because of a topic with many subscriptions.
-	isSpread bool
-	summary  checkSummary
-}
-
-// subscription is one watch on one connection. It is either in its topic's idle list or in one of its
-// subscriber's lists, so further changes cost nothing until its hint has been sent.
+// subscription is one watch on one connection. Tracker.mutex guards it and the other records.
 type subscription struct {
-	subscriber  *Subscriber
-	topic       *topic
-	id, session uint32
-
-	// Tracker.mutex guards these.
-	reader    *membership.Identity
-	list      *subscriptionList
-	listIndex int
-	// firstSequence was executed at the first successful authorization, so it covers the time before the subscription.
-	firstSequence uint64
-	// nextHintSequence is the lowest sequence number that no hint has covered.
-	nextHintSequence uint64
+	links              [linkKindCount]link
+	id, session, topic uint32
+	hintState          hintState
+	// isRecent selects the list of checkLink. It is set unless the subscription is idle and authorized.
+	isRecent bool
 	// isAuthorized is the verdict in the state at verdictSequence. Hints rely on it before verdictExpiryNs.
 	isAuthorized    bool
 	verdictSequence uint64
 	verdictExpiryNs int64
+	// nextHintSequence is the lowest sequence number that neither a hint nor the host's own reads have covered.
+	nextHintSequence uint64
 }
 
-// topic is a key or prefix that has subscriptions. Tracker.mutex guards all but keyOrPrefix.
+// topic is a key or prefix that has subscriptions.
 type topic struct {
-	keyOrPrefix string
-	namespace   *namespace
-	// sequence is that of its last change, or else of the last block before it was tracked.
-	sequence          uint64
-	subscriptionCount int
-	idle              subscriptionList
+	// sequence is a block after which it has no change, except in the blocks that the Tracker has skipped.
+	sequence                           uint64
+	name                               nameRef
+	namespace, subscriptionCount, idle uint32
 }
 
 // namespace is one that has topics.
@@ -93,153 +47,167 @@ type namespace struct {
 	name string
 	// accessSequence is the last block that may have changed who can read it.
 	accessSequence uint64
-	topicCount     int
+	topicCount     uint32
+	// quiet lists its subscriptions that are not recent.
+	quiet uint32
 }
 
-// subscriptionList is unordered.
-type subscriptionList []*subscription
+// session is one that has subscriptions.
+type session struct {
+	owner                 *Subscriber
+	reader                *membership.Identity
+	number, subscriptions uint32
+	// revocationSequence is the last block that has revoked the reader's ID.
+	revocationSequence uint64
+}
 
-// moveTo removes the subscription from its list, if any, and adds it to list, unless that is nil.
-func (s *subscription) moveTo(list *subscriptionList) {
-	if previous := s.list; previous != nil {
-		lastIndex := len(*previous) - 1
-		last := (*previous)[lastIndex]
-		(*previous)[s.listIndex], last.listIndex = last, s.listIndex
-		*previous = slices.Delete(*previous, lastIndex, lastIndex+1)
-	}
-	if s.list = list; list != nil {
-		s.listIndex, *list = len(*list), append(*list, s)
+func (t *Tracker) getOwner(entry *subscription) *Subscriber {
+	return t.sessions.get(entry.session).owner
+}
+
+func (t *Tracker) getNamespace(entry *subscription) *namespace {
+	return t.namespaces.get(t.topics.get(entry.topic).namespace)
+}
+
+// getLastChange returns a block after which the subscription has no change.
+func (t *Tracker) getLastChange(entry *subscription) uint64 {
+	return max(t.topics.get(entry.topic).sequence, t.skippedSequence)
+}
+
+func (t *Tracker) getHintList(entry *subscription) *uint32 {
+	switch entry.hintState {
+	case hintPending:
+		return &t.getOwner(entry).pending
+	case hintUnauthorized:
+		return &t.getOwner(entry).unauthorized
+	default:
+		return &t.topics.get(entry.topic).idle
 	}
 }
 
-// NewSubscriber takes a connection that has a session.
-func (t *Tracker) NewSubscriber(connection Connection) *Subscriber {
-	return &Subscriber{
-		tracker: t, connection: connection, subscriptions: map[uint32]*subscription{}, bySession: map[uint32]map[*subscription]struct{}{},
-		quota: accounting.Quota{Limit: maxSubscriptionBytesPerConnection, Parent: connection.GetSubscriptionQuota()},
-		pacer: quorum.Pacer{BurstCount: hintBurstCount},
+func (t *Tracker) setHintState(index uint32, state hintState) {
+	entry := t.subscriptions.get(index)
+	t.removeFromList(hintLink, t.getHintList(entry), index)
+	entry.hintState = state
+	t.pushToList(hintLink, t.getHintList(entry), index)
+}
+
+func (t *Tracker) getCheckList(entry *subscription) *uint32 {
+	if entry.isRecent {
+		return &t.getOwner(entry).recent
+	}
+	return &t.getNamespace(entry).quiet
+}
+
+func (t *Tracker) setRecent(index uint32, isRecent bool) {
+	if entry := t.subscriptions.get(index); entry.isRecent != isRecent {
+		t.removeFromList(checkLink, t.getCheckList(entry), index)
+		entry.isRecent = isRecent
+		t.pushToList(checkLink, t.getCheckList(entry), index)
 	}
 }
 
-// Subscribe returns the reason for a refusal.
-func (s *Subscriber) Subscribe(request *wire.Subscribe, now time.Time) error {
-	reader := s.connection.GetIdentity(request.GetSession(), now)
-	if reader == nil {
-		return service.ErrNoSession
+// insertSubscription returns false if acquireTopic fails.
+func (s *Subscriber) insertSubscription(request *wire.Subscribe, reader *membership.Identity) bool {
+	t := s.tracker
+	topicIndex := t.acquireTopic(request.GetKeyOrPrefix())
+	if topicIndex == 0 {
+		return false
 	}
-	if len(request.GetKeyOrPrefix()) > wire.MaxKeyBytes+1 {
-		return fmt.Errorf("%w: key_or_prefix has %d bytes, limit %d", service.ErrInvalidMessage, len(request.KeyOrPrefix),
-			wire.MaxKeyBytes+1)
-	}
-	s.Unsubscribe(request.GetSubscription())
-	if len(s.subscriptions) >= wire.MaxSubscriptionsPerConnection ||
-		!s.quota.Acquire(accounting.SubscriptionOverheadBytes+len(request.GetKeyOrPrefix())) {
-		return fmt.Errorf("%w: too many subscriptions", service.ErrOverloaded)
-	}
-	t, entry := s.tracker, &subscription{subscriber: s, id: request.GetSubscription(), session: request.GetSession(), reader: reader}
-	s.addToSession(entry)
-	s.setDigest = nil
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	entry.topic, s.subscriptions[entry.id] = t.acquireTopic(request.GetKeyOrPrefix()), entry
-	t.markPending(entry) // Its authorization supplies the sequence number.
-	t.requestRound()
-	return nil
-}
-
-func (s *Subscriber) addToSession(entry *subscription) {
-	if s.bySession[entry.session] == nil {
-		s.bySession[entry.session] = map[*subscription]struct{}{}
-	}
-	s.bySession[entry.session][entry] = struct{}{}
-}
-
-// MoveSession gives the subscriptions of previous to session, whose identity is reader. They are authorized again, and
-// repeat no hint.
-func (s *Subscriber) MoveSession(previous, session uint32, reader *membership.Identity) {
-	moved := slices.SortedFunc(maps.Keys(s.bySession[previous]), func(first, second *subscription) int {
-		return cmp.Compare(first.id, second.id)
+	sessionIndex := s.acquireSession(request.GetSession(), reader)
+	index := t.subscriptions.add(subscription{
+		id: request.GetSubscription(), session: sessionIndex, topic: topicIndex, hintState: hintPending, isRecent: true,
+		nextHintSequence: request.GetFromSequence(),
 	})
-	delete(s.bySession, previous)
-	s.tracker.mutex.Lock()
-	defer s.tracker.mutex.Unlock()
-	for _, entry := range moved {
-		entry.session, entry.reader, entry.isAuthorized = session, reader, false
-		s.addToSession(entry)
-		s.tracker.markPending(entry)
-		s.tracker.requestRound()
-	}
+	s.subscriptions[request.GetSubscription()] = index
+	t.pushToList(hintLink, &s.pending, index)
+	t.pushToList(checkLink, &s.recent, index)
+	t.pushToList(sessionLink, &t.sessions.get(sessionIndex).subscriptions, index)
+	t.markPending(index) // The round has it authorized.
+	return true
 }
 
-// HasSession reports whether session has a subscription.
-func (s *Subscriber) HasSession(session uint32) bool { return len(s.bySession[session]) > 0 }
+// removeSubscription returns the length of its key or prefix.
+func (s *Subscriber) removeSubscription(index uint32) int {
+	t := s.tracker
+	entry := t.subscriptions.get(index)
+	nameLength := t.topics.get(entry.topic).name.length
+	t.removeFromList(hintLink, t.getHintList(entry), index)
+	t.removeFromList(checkLink, t.getCheckList(entry), index)
+	s.leaveSession(index)
+	t.releaseTopic(entry.topic)
+	delete(s.subscriptions, entry.id)
+	t.subscriptions.remove(index)
+	if s.authorizingIndex == index {
+		s.authorizingIndex = 0
+	}
+	return int(nameLength)
+}
 
-// Unsubscribe ignores an unknown id.
-func (s *Subscriber) Unsubscribe(id uint32) {
-	entry := s.subscriptions[id]
-	if entry == nil {
+func (s *Subscriber) acquireSession(number uint32, reader *membership.Identity) uint32 {
+	t, index := s.tracker, s.sessions[number]
+	if index == 0 {
+		index = t.sessions.add(session{owner: s, reader: reader, number: number})
+		s.sessions[number], t.sessionsByID[reader.ID] = index, append(t.sessionsByID[reader.ID], index)
+		s.summary.isValid = s.summary.isValid && !reader.NotAfter.Before(s.summary.notAfter)
+	}
+	return index
+}
+
+// leaveSession removes a subscription from its session's list, and the session with its last one.
+func (s *Subscriber) leaveSession(index uint32) {
+	t := s.tracker
+	sessionIndex := t.subscriptions.get(index).session
+	left := t.sessions.get(sessionIndex)
+	if t.removeFromList(sessionLink, &left.subscriptions, index); left.subscriptions != 0 {
 		return
 	}
-	if delete(s.bySession[entry.session], entry); len(s.bySession[entry.session]) == 0 {
-		delete(s.bySession, entry.session)
+	if others := t.sessionsByID[left.reader.ID]; len(others) > 1 {
+		others[slices.Index(others, sessionIndex)] = others[len(others)-1]
+		t.sessionsByID[left.reader.ID] = others[:len(others)-1]
+	} else {
+		delete(t.sessionsByID, left.reader.ID)
 	}
-	s.setDigest = nil
-	s.quota.Release(accounting.SubscriptionOverheadBytes + len(entry.topic.keyOrPrefix))
-	s.tracker.mutex.Lock()
-	defer s.tracker.mutex.Unlock()
-	delete(s.subscriptions, id)
-	entry.moveTo(nil)
-	s.tracker.releaseTopic(entry.topic)
+	delete(s.sessions, left.number)
+	t.sessions.remove(sessionIndex)
 }
 
-// UnsubscribeSession removes every subscription of session.
-func (s *Subscriber) UnsubscribeSession(session uint32) {
-	s.unsubscribeInOrder(func(yield func(uint32) bool) {
-		for entry := range s.bySession[session] {
-			if !yield(entry.id) {
-				return
-			}
-		}
-	})
-}
-
-// UnsubscribeAll removes every subscription.
-func (s *Subscriber) UnsubscribeAll() { s.unsubscribeInOrder(maps.Keys(s.subscriptions)) }
-
-// unsubscribeInOrder replaces the random order of a map with one that the simulator can repeat.
-func (s *Subscriber) unsubscribeInOrder(ids iter.Seq[uint32]) {
-	for _, id := range slices.Sorted(ids) {
-		s.Unsubscribe(id)
-	}
-}
-
-// acquireTopic requires t.mutex.
-func (t *Tracker) acquireTopic(keyOrPrefix string) *topic {
-	acquired := t.topics[keyOrPrefix]
-	if acquired == nil {
+// acquireTopic returns 0 if another topic has the same 64-bit hash, whose seed is secret. The host then has no
+// subscription at this member, which delays nothing while the others have one.
+func (t *Tracker) acquireTopic(keyOrPrefix string) uint32 {
+	hash := maphash.String(t.seed, keyOrPrefix)
+	index := t.topicsByHash[hash]
+	if index == 0 {
 		name := findNamespaceName(keyOrPrefix)
-		parent := t.namespaces[name]
-		if parent == nil {
-			parent = &namespace{name: strings.Clone(name)} // No name may retain the message.
-			t.namespaces[parent.name] = parent
+		parent := t.namespacesByName[name]
+		if parent == 0 {
+			name = strings.Clone(name) // No name may retain the message.
+			parent = t.namespaces.add(namespace{name: name})
+			t.namespacesByName[name] = parent
 		}
-		parent.topicCount++
-		acquired = &topic{keyOrPrefix: strings.Clone(keyOrPrefix), namespace: parent, sequence: t.sequence}
-		t.topics[acquired.keyOrPrefix] = acquired
+		t.namespaces.get(parent).topicCount++
+		index = t.topics.add(topic{name: t.names.add(keyOrPrefix), namespace: parent, sequence: t.sequence})
+		t.topicsByHash[hash] = index
+	} else if t.names.get(t.topics.get(index).name) != keyOrPrefix {
+		return 0
 	}
-	acquired.subscriptionCount++
-	return acquired
+	t.topics.get(index).subscriptionCount++
+	return index
 }
 
-// releaseTopic requires t.mutex.
-func (t *Tracker) releaseTopic(released *topic) {
+func (t *Tracker) releaseTopic(index uint32) {
+	released := t.topics.get(index)
 	if released.subscriptionCount--; released.subscriptionCount > 0 {
 		return
 	}
-	delete(t.topics, released.keyOrPrefix)
-	if released.namespace.topicCount--; released.namespace.topicCount == 0 {
-		delete(t.namespaces, released.namespace.name)
+	parent := t.namespaces.get(released.namespace)
+	if parent.topicCount--; parent.topicCount == 0 {
+		delete(t.namespacesByName, parent.name)
+		t.namespaces.remove(released.namespace)
 	}
+	delete(t.topicsByHash, maphash.String(t.seed, t.names.get(released.name)))
+	t.names.remove(released.name)
+	t.topics.remove(index)
 }
 
 // findNamespaceName returns the first two segments. A malformed keyOrPrefix is never authorized.

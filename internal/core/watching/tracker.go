@@ -5,20 +5,18 @@
 package watching
 
 import (
+	"hash/maphash"
 	"sync"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	// maxQueuedBatchCount bounds the changes that wait for a round or a check.
-	maxQueuedBatchCount = 4096
-	// After maxRevokedIDCount revocations of IDs, all subscriptions are authorized again.
-	maxRevokedIDCount = 4096
-)
+// maxQueuedBatchCount bounds the changes that wait for a round or a check.
+const maxQueuedBatchCount = 4096
 
 // Node is a part of *node.Node, which documents the method.
 type Node interface {
@@ -27,25 +25,30 @@ type Node interface {
 
 // Tracker knows the last change of every key and prefix that has a subscription. It is safe for concurrent use.
 type Tracker struct {
-	node         Node
-	requestRound func()
+	node                 Node
+	requestRound         func()
+	seed                 maphash.Seed
+	roundSubscriberCount int
 
 	// queueMutex is never held for long, so the node's goroutine may take it.
 	queueMutex     sync.Mutex
 	queue          []node.Changes
 	queuedSequence uint64
 
-	mutex      sync.Mutex
-	topics     map[string]*topic
-	namespaces map[string]*namespace
+	mutex sync.Mutex
+	// A replica has millions of subscriptions, topics and names, so those have no pointers.
+	subscriptions    table[subscription]
+	topics           table[topic]
+	names            nameTable
+	namespaces       table[namespace]
+	sessions         table[session]
+	topicsByHash     map[uint64]uint32
+	namespacesByName map[string]uint32
+	sessionsByID     map[string][]uint32
 	// topics reflects every block after skippedSequence through sequence.
 	skippedSequence, sequence uint64
-	// globalAccessSequence is the last block that may have changed the access to all namespaces, and
-	// anyAccessSequence that to at least one.
-	globalAccessSequence, anyAccessSequence uint64
-	// revocationSequences has the IDs that were revoked after globalAccessSequence, the last at lastRevocationSequence.
-	revocationSequences    map[string]uint64
-	lastRevocationSequence uint64
+	// globalAccessSequence is the last block that may have changed the access to all namespaces.
+	globalAccessSequence uint64
 
 	waitingSubscribers []*Subscriber
 	// delayedCount is how many subscribers the last round has left to wait for their pacers.
@@ -54,10 +57,14 @@ type Tracker struct {
 
 // NewTracker takes a function that has the driver call RunRound soon, and does not block.
 func NewTracker(source Node, requestRound func()) *Tracker {
-	return &Tracker{
-		node: source, requestRound: requestRound, topics: map[string]*topic{}, namespaces: map[string]*namespace{},
-		revocationSequences: map[string]uint64{},
+	t := &Tracker{
+		node: source, requestRound: requestRound, seed: maphash.MakeSeed(), roundSubscriberCount: streamRoundSubscriberCount,
+		topicsByHash: map[uint64]uint32{}, namespacesByName: map[string]uint32{}, sessionsByID: map[string][]uint32{},
 	}
+	if buildinfo.UsesExchange {
+		t.roundSubscriberCount = exchangeRoundSubscriberCount
+	}
+	return t
 }
 
 // SubmitChanges takes each node.Effects.Changes before the replica confirms its writes. It returns false if it has
@@ -85,11 +92,10 @@ func (t *Tracker) applyQueuedChanges() {
 	for _, changes := range queue {
 		t.sequence, t.skippedSequence = max(t.sequence, changes.Sequence), max(t.skippedSequence, changes.SkippedSequence)
 		t.globalAccessSequence = max(t.globalAccessSequence, t.skippedSequence)
-		t.anyAccessSequence = max(t.anyAccessSequence, t.skippedSequence)
 		for _, name := range changes.AccessScopes {
 			t.markAccessChange(name)
 		}
-		for index := 0; index < len(changes.Keys) && len(t.topics) > 0; index++ {
+		for index := 0; index < len(changes.Keys) && len(t.topicsByHash) > 0; index++ {
 			t.markChange(changes.Keys[index])
 		}
 	}
@@ -97,15 +103,19 @@ func (t *Tracker) applyQueuedChanges() {
 
 // markAccessChange takes an entry of node.Changes.AccessScopes.
 func (t *Tracker) markAccessChange(name string) {
-	t.anyAccessSequence = t.sequence
-	switch isID := state.IsRevokedID(name); {
-	case isID && len(t.revocationSequences) < maxRevokedIDCount:
-		t.revocationSequences[name], t.lastRevocationSequence = t.sequence, t.sequence
-	case isID || name == state.AllNamespaces:
+	switch {
+	case state.IsRevokedID(name):
+		for _, index := range t.sessionsByID[name] {
+			revoked := t.sessions.get(index)
+			revoked.revocationSequence, revoked.owner.summary.isValid = t.sequence, false
+		}
+	case name == state.AllNamespaces:
 		t.globalAccessSequence = t.sequence
-		clear(t.revocationSequences)
-	case t.namespaces[name] != nil:
-		t.namespaces[name].accessSequence = t.sequence
+	case t.namespacesByName[name] != 0:
+		changed := t.namespaces.get(t.namespacesByName[name])
+		for changed.accessSequence = t.sequence; changed.quiet != 0; {
+			t.setRecent(changed.quiet, true)
+		}
 	}
 }
 
@@ -115,21 +125,23 @@ func (t *Tracker) markChange(change state.ChangedKey) {
 		if change.Key[index] != '/' && index < len(change.Key)-1 {
 			continue
 		}
-		if changed := t.topics[change.Key[:index+1]]; changed != nil {
-			changed.sequence = max(changed.sequence, change.Sequence)
-			for len(changed.idle) > 0 {
-				t.markPending(changed.idle[len(changed.idle)-1])
+		// A collision of hashes only causes a needless read.
+		if topicIndex := t.topicsByHash[maphash.String(t.seed, change.Key[:index+1])]; topicIndex != 0 {
+			changed := t.topics.get(topicIndex)
+			for changed.sequence = max(changed.sequence, change.Sequence); changed.idle != 0; {
+				t.markPending(changed.idle)
 			}
 		}
 	}
 }
 
 // markPending requires t.mutex.
-func (t *Tracker) markPending(entry *subscription) {
-	owner := entry.subscriber
-	entry.moveTo(&owner.pending)
-	if owner.summary.isValid = false; !owner.isWaiting {
-		owner.isSpread = entry.topic.subscriptionCount > maxRoundSubscriberCount
+func (t *Tracker) markPending(index uint32) {
+	entry := t.subscriptions.get(index)
+	t.setHintState(index, hintPending)
+	t.setRecent(index, true)
+	if owner := t.getOwner(entry); !owner.isWaiting {
+		owner.isSpread = int(t.topics.get(entry.topic).subscriptionCount) > t.roundSubscriberCount
 		owner.isWaiting, t.waitingSubscribers = true, append(t.waitingSubscribers, owner)
 	}
 }
@@ -138,5 +150,5 @@ func (t *Tracker) markPending(entry *subscription) {
 func (t *Tracker) CountTopics() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.topics)
+	return len(t.topicsByHash)
 }
