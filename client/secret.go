@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -58,12 +59,19 @@ func (s *Session) readSecret(ctx context.Context, query *wire.Query, minSequence
 	}
 	s.prefetchDataKeys(ctx, key, parsed.Namespace)
 	answer, err := s.readThrough(ctx, key, query, minSequence)
+	return s.openSecret(ctx, key, parsed.Namespace, answer, err)
+}
+
+// openSecret decrypts the answer to a get, unless that has failed with err.
+func (s *Session) openSecret(
+	ctx context.Context, key, namespace string, answer connpool.ReadResult, err error,
+) (Secret, error) {
 	value := answer.Result.GetValue()
 	secret := convertSecret(value, answer.LastChange)
 	if err != nil {
 		return secret, err
 	}
-	secret.Value, err = s.decryptValue(ctx, key, parsed.Namespace, value)
+	secret.Value, err = s.decryptValue(ctx, key, namespace, value)
 	return secret, err
 }
 

@@ -103,8 +103,6 @@ type WatchOptions struct {
 type Watcher struct {
 	session     *Session
 	keyOrPrefix string
-	// readsValue is set in a SecretWatcher.
-	readsValue bool
 	// watch is replaced when a new login resumes it.
 	watch       atomic.Pointer[connpool.Watch]
 	isClosed    atomic.Bool
@@ -131,7 +129,7 @@ func (s *Session) Watch(ctx context.Context, keyOrPrefix string, options WatchOp
 func (w *Watcher) startWatch(ctx context.Context, from Cursor) error {
 	return w.session.renewer.runAdmitted(ctx, func() error {
 		notAfter := w.session.renewer.notAfter.Load()
-		watch, err := w.openWatch(ctx, from)
+		watch, err := w.session.replicas.Watch(ctx, w.keyOrPrefix, connpool.Cursor(from))
 		if err != nil {
 			return convertWatchError(err, w.keyOrPrefix)
 		}
@@ -141,13 +139,6 @@ func (w *Watcher) startWatch(ctx context.Context, from Cursor) error {
 		}
 		return nil
 	})
-}
-
-func (w *Watcher) openWatch(ctx context.Context, from Cursor) (*connpool.Watch, error) {
-	if w.readsValue {
-		return w.session.replicas.WatchValue(w.keyOrPrefix)
-	}
-	return w.session.replicas.Watch(ctx, w.keyOrPrefix, connpool.Cursor(from))
 }
 
 func (w *Watcher) receivePages(ctx context.Context) ([]*wire.ChangePage, error) {

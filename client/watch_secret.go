@@ -18,7 +18,9 @@ const reencryptionTimeout = 2 * time.Second
 // SecretWatcher follows the current value of one key. A change costs one read, where a Watcher and Get take two in
 // turn. Unlike a Watcher, it skips the values that were replaced before it could read them.
 type SecretWatcher struct {
-	watcher Watcher
+	session        *Session
+	key, namespace string
+	watch          *connpool.Watch
 	// lastChange identifies the last result of Next, and is nil before the first.
 	lastChange *secretChange
 	// expiryTime is the DeletionTime of the last value read, or zero.
@@ -35,34 +37,36 @@ type secretChange struct {
 
 // WatchSecret follows key until Close. It sends no read, so the first Next reports a lack of access.
 func (s *Session) WatchSecret(ctx context.Context, key string) (*SecretWatcher, error) {
-	if _, err := operation.ParseKey(key); err != nil {
+	parsed, err := operation.ParseKey(key)
+	if err != nil {
 		return nil, newInvalidError(err)
 	}
-	w := &SecretWatcher{watcher: Watcher{session: s, keyOrPrefix: key, readsValue: true}}
-	if err := w.watcher.startWatch(ctx, Cursor{}); err != nil {
+	if err := s.renewer.logInIfExpired(ctx); err != nil {
 		return nil, err
 	}
-	return w, nil
+	watch, err := s.replicas.WatchValue(key)
+	if err != nil {
+		return nil, convertWatchError(err, key)
+	}
+	return &SecretWatcher{session: s, key: key, namespace: parsed.Namespace, watch: watch}, nil
 }
 
 // Next returns what Get would: at once in the first call, and then whenever the key has changed since the last result.
 // ErrNotFound is such a result. After any other error nothing is lost, and the next call reads again. ErrDenied and
 // ErrClosed end the watch. Calls of Next must not overlap.
 func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
-	key := w.watcher.keyOrPrefix
+	if w.lastChange == nil && w.deniedErr == nil {
+		w.session.prefetchDataKeys(ctx, w.key, w.namespace)
+	}
 	for w.deniedErr == nil {
-		watch := w.watcher.watch.Load()
 		var secret Secret
 		var err error
-		sequence, watchErr := w.waitUntilDue(ctx, watch)
+		value, watchErr := w.waitForValue(ctx)
 		if watchErr == nil {
-			watchErr = watch.RunRead(ctx, func(ctx context.Context) { secret, err = w.readSecret(ctx, sequence) })
+			watchErr = w.watch.RunRead(ctx, func(ctx context.Context) { secret, err = w.openValue(ctx, &value) })
 		}
 		if watchErr != nil {
-			if err := w.watcher.resumeWatch(ctx, watch, convertWatchError(watchErr, key)); err != nil {
-				return Secret{}, err
-			}
-			continue
+			return Secret{}, convertWatchError(watchErr, w.key)
 		}
 		if errors.Is(err, ErrDenied) {
 			w.deniedErr = err
@@ -71,7 +75,7 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 		if isResult := err == nil || (errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDataKey)); !isResult {
 			return Secret{}, err
 		}
-		watch.MarkRead(max(sequence, secret.ChangeSequence))
+		w.watch.MarkRead(max(value.Sequence, secret.ChangeSequence))
 		if w.expiryTime = secret.DeletionTime; err != nil {
 			w.expiryTime = time.Time{}
 		}
@@ -84,23 +88,33 @@ func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 	return Secret{}, w.deniedErr
 }
 
-// waitUntilDue also returns, with the sequence 0, once the last value should have expired.
-func (w *SecretWatcher) waitUntilDue(ctx context.Context, watch *connpool.Watch) (sequence uint64, err error) {
+// waitForValue also reads the key once the last value should have expired.
+func (w *SecretWatcher) waitForValue(ctx context.Context) (connpool.WatchedValue, error) {
 	expiryContext, cancel := connpool.WithExpiryDeadline(ctx, w.expiryTime)
 	defer cancel()
-	sequence, err = watch.WaitUntilDue(expiryContext)
+	value, err := w.watch.NextValue(expiryContext, false)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && expiryContext.Err() != nil {
-		return 0, nil
+		return w.watch.NextValue(ctx, true)
 	}
-	return sequence, err
+	return value, err
 }
 
-// readSecret makes ErrDataKey of an issuer's denial while the session may read the key, because a later value is
-// readable.
-func (w *SecretWatcher) readSecret(ctx context.Context, minSequence uint64) (secret Secret, err error) {
-	session, key := w.watcher.session, w.watcher.keyOrPrefix
+// openValue decrypts value. It reads the key itself if that needs a new login or a repetition. It makes ErrDataKey of
+// an issuer's denial while the session may read the key, because a later value is readable.
+func (w *SecretWatcher) openValue(ctx context.Context, value *connpool.WatchedValue) (secret Secret, err error) {
+	session, key := w.session, w.key
+	readErr := convertCode(value.Result.GetCode(), key)
+	if value.Err != nil {
+		readErr = convertReadError(value.Err, key)
+	}
+	isUsable := !isNotAdmitted(readErr)
 	err = retryWatchedRead(ctx, func() (err error) {
-		secret, err = session.readSecret(ctx, wire.NewGetQuery(key, 0), minSequence)
+		if isUsable {
+			isUsable = false
+			secret, err = session.openSecret(ctx, key, w.namespace, value.ReadResult, readErr)
+		} else {
+			secret, err = session.readSecret(ctx, wire.NewGetQuery(key, 0), value.Sequence)
+		}
 		if !errors.Is(err, issuerapi.ErrDenied) {
 			return err
 		}
@@ -124,4 +138,4 @@ func retryWatchedRead(ctx context.Context, read func() error) error {
 }
 
 // Close ends the watch. It may be repeated, and may overlap with Next.
-func (w *SecretWatcher) Close() { w.watcher.Close() }
+func (w *SecretWatcher) Close() { w.watch.Close() }

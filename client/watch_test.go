@@ -125,6 +125,7 @@ func TestR6SecretWatcherDeliversWithoutHints(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "first", string(secret.Value))
 	c.requirePut(session, "second")
+	c.SetScript(buildChangeScript(func() wire.Code { return wire.Code_CODE_OK }), allMembers...)
 	secret, err = watcher.Next(c.ctx)
 	require.NoError(t, err)
 	require.Equal(t, "second", string(secret.Value))

@@ -11,6 +11,8 @@ import (
 
 // Errors of operations.
 var (
+	// ErrNoQuorum reports a timeout.
+	ErrNoQuorum = errors.New("no quorum of replicas answered")
 	// ErrNotAdmitted reports that q replicas refused the session's certificate.
 	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
 	// ErrOverloaded reports a request that had no effect, because the host starts such requests faster than

@@ -23,7 +23,7 @@ import (
 
 // Errors of reads and writes, besides those of package hostapi.
 var (
-	ErrNoQuorum       = errors.New("no quorum of replicas answered")
+	ErrNoQuorum       = hostapi.ErrNoQuorum
 	ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
 
 	errReconnect = errors.New("the client has closed its connections")
@@ -105,7 +105,7 @@ func (p *Pool) saveMembers() {
 // Close ends all connections. Requests in progress fail with hostapi.ErrClosed.
 func (p *Pool) Close() {
 	p.driver.close()
-	p.watches.endWatches(p.watches.getWatches(), hostapi.ErrClosed)
+	p.watches.close()
 	p.goroutines.Wait()
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/core/watcher"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -87,9 +88,16 @@ func TestR6RandomFalseHintsDelayNoChangeBeyondBound(t *testing.T) {
 		replaceLiar func(*channeltest.Conn)
 		maxDelay    time.Duration
 	}{
-		"the same liars":              {maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval},
-		"former liars disconnect":     {replaceLiar: (*channeltest.Conn).Close, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval},
-		"former liars stay connected": {replaceLiar: func(*channeltest.Conn) {}, maxDelay: watchPollInterval + 2*quorum.MaxWatchReadInterval + watchReadTimeout},
+		"the same liars": {
+			maxDelay: watcher.CheckInterval + 2*quorum.MaxWatchReadInterval,
+		},
+		"former liars disconnect": {
+			replaceLiar: (*channeltest.Conn).Close, maxDelay: watcher.CheckInterval + 2*quorum.MaxWatchReadInterval,
+		},
+		"former liars stay connected": {
+			replaceLiar: func(*channeltest.Conn) {},
+			maxDelay:    watcher.CheckInterval + 2*quorum.MaxWatchReadInterval + watcher.ReadTimeout,
+		},
 	} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {

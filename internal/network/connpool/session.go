@@ -2,10 +2,10 @@ package connpool
 
 import (
 	"strconv"
-	"sync"
 	"sync/atomic"
 
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/core/watcher"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
@@ -16,15 +16,14 @@ type Session struct {
 	// core is the session of the driver's core.
 	core       any
 	credential atomic.Pointer[membership.Credential]
-	// getRateGroup returns equal values for the sessions that share a request rate.
-	getRateGroup func() string
-	isClosed     atomic.Bool
+	// watchSet.mutex guards watches.
+	watches  watcher.Session
+	isClosed atomic.Bool
 }
 
 // NewSession returns a session that proves credential on each connection at its first use.
 func (p *Pool) NewSession(credential membership.Credential) *Session {
 	session := &Session{pool: p, core: p.driver.openSession(credential)}
-	session.getRateGroup = sync.OnceValue(func() string { return findRateGroup(session.GetCredential()) })
 	session.credential.Store(&credential)
 	return session
 }
@@ -42,7 +41,7 @@ func (s *Session) GetCredential() membership.Credential { return *s.credential.L
 func (s *Session) Close() {
 	s.isClosed.Store(true)
 	s.pool.driver.closeSession(s)
-	s.pool.watches.endWatches(s.pool.watches.getSessionWatches(s), hostapi.ErrClosed)
+	s.pool.watches.closeSession(s)
 }
 
 // CheckOpen returns hostapi.ErrClosed if the session or its pool is closed.
@@ -53,6 +52,7 @@ func (s *Session) CheckOpen() error {
 	return nil
 }
 
+// findRateGroup returns equal values for the sessions that share a request rate.
 func findRateGroup(credential membership.Credential) string {
 	chain, err := pki.ParseChain(credential.Chain)
 	if err != nil {

@@ -2,19 +2,24 @@ package connpool
 
 import (
 	"context"
-	"time"
+	"errors"
 
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/core/watcher"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// WatchValue starts a watch that reads no changes. Its owner calls WaitUntilDue, reads the key with ReadThrough,
-// and calls MarkRead. It is due from the start.
+// WatchedValue is the outcome of a get for a watch, as Read would return it.
+type WatchedValue struct {
+	ReadResult
+	Err error
+	// Sequence is a block that the result is not older than.
+	Sequence uint64
+}
+
+// WatchValue starts a watch of one key's value. Its owner calls NextValue and then MarkRead. It is due from the start.
 func (s *Session) WatchValue(key string) (*Watch, error) {
-	watch := &Watch{
-		session: s, keyOrPrefix: key, wakeup: make(chan struct{}, 1), valuePacer: &quorum.Pacer{BurstCount: watchReadBurstCount},
-	}
-	return watch, s.subscribeWatch(watch)
+	return s.addWatch(key, s.pool.watches.core.AddValueWatch)
 }
 
 // ReadThrough is Read as of sequence or later. A correct member must have executed that block.
@@ -22,100 +27,55 @@ func (s *Session) ReadThrough(ctx context.Context, query *wire.Query, sequence u
 	return s.pool.runRead(ctx, readRequest{session: s, query: query, throughSequence: sequence})
 }
 
-// WaitUntilDue returns a block through which the key of a value watch may have changed. Its errors are those of Next.
-func (w *Watch) WaitUntilDue(ctx context.Context) (sequence uint64, err error) {
-	for {
-		sequence, delay, err := w.takeDueSequence()
-		if delay == 0 || err != nil {
-			return sequence, err
+// NextValue waits until the key may have changed since MarkRead, unless isForced, and returns a get that has started
+// during the call. Its errors are those of Next. Calls must not overlap.
+func (w *Watch) NextValue(ctx context.Context, isForced bool) (WatchedValue, error) {
+	var value *watcher.Value
+	isRequested := false
+	err := w.waitUntil(ctx, func() (_ bool, err error) {
+		if !isRequested {
+			isRequested = true
+			w.set.core.RequestValue(&w.core, isForced)
 		}
-		var pacerTimer <-chan time.Time
-		if delay != notDue {
-			pacerTimer = time.After(delay)
-		}
-		select {
-		case <-pacerTimer:
-		case <-w.wakeup:
-		case <-ctx.Done():
-			return 0, DescribeContextEnd(ctx)
-		}
+		value, err = w.set.core.TakeValue(&w.core)
+		return value != nil, err
+	})
+	w.set.mutex.Lock()
+	defer w.set.mutex.Unlock()
+	if w.set.core.CancelValue(&w.core); err != nil {
+		return WatchedValue{}, err
 	}
+	result := ReadResult{Result: value.Result, LastChange: value.LastChange, Epoch: value.Epoch}
+	return WatchedValue{ReadResult: result, Err: value.Err, Sequence: value.Sequence}, nil
 }
 
-// RunRead calls read, which follows WaitUntilDue. If the watch ends or an outage is reported meanwhile, it cancels the
+// RunRead calls read, which follows NextValue. If the watch ends or an outage is reported meanwhile, it cancels the
 // context of read, and returns that error of Next.
-func (w *Watch) RunRead(ctx context.Context, read func(context.Context)) error {
+func (w *Watch) RunRead(ctx context.Context, read func(context.Context)) (failure error) {
 	ctx, cancel := context.WithCancel(ctx)
-	_, _ = w.takeErrors() // An earlier outage may be over.
-	failure := make(chan error, 1)
-	go func() {
-		failure <- w.waitForFailure(ctx)
+	defer cancel()
+	w.set.mutex.Lock()
+	failure = w.set.core.TakeError(&w.core)
+	if errors.Is(failure, hostapi.ErrClosed) {
+		w.set.mutex.Unlock()
+		return failure
+	}
+	failure = nil // An earlier outage may be over.
+	w.failRead = func(err error) {
+		failure = err
 		cancel()
-	}()
+	}
+	w.set.mutex.Unlock()
 	read(ctx)
-	cancel()
-	return <-failure
-}
-
-// waitForFailure returns nil when ctx ends. It ignores an outage during a transfer, which each call would start again.
-func (w *Watch) waitForFailure(ctx context.Context) error {
-	for startTime := time.Now(); ; {
-		switch finalErr, outageErr := w.takeErrors(); {
-		case finalErr != nil:
-			return finalErr
-		case outageErr != nil && !w.session.pool.HasReadInTransit(startTime):
-			return outageErr
-		}
-		select {
-		case <-w.wakeup:
-		case <-ctx.Done():
-			return nil
-		}
-	}
-}
-
-func (w *Watch) takeErrors() (finalErr, outageErr error) {
-	set := &w.session.pool.watches
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	outageErr, w.outageErr = w.outageErr, nil
-	return w.finalErr, outageErr
-}
-
-// notDue is the delay of a watch that needs no read.
-const notDue time.Duration = -1
-
-func (w *Watch) takeDueSequence() (sequence uint64, delay time.Duration, err error) {
-	set, now := &w.session.pool.watches, time.Now()
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	sequence = w.getTarget()
-	switch {
-	case w.finalErr != nil:
-		return 0, notDue, w.finalErr
-	case sequence < w.readCursor.Sequence:
-		err, w.outageErr = w.outageErr, nil
-		return 0, notDue, err
-	case w.valuePacer.GetDelay(now) > 0:
-		return 0, w.valuePacer.GetDelay(now), nil
-	}
-	w.valuePacer.Interval = set.intervals.GetReadInterval(set.pool.GetMembers())
-	w.valuePacer.RecordEvent(now)
-	return sequence, 0, nil
-}
-
-func (w *Watch) markDue() {
-	set := &w.session.pool.watches
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	w.readCursor = Cursor{}
-	signalWakeup(w.wakeup)
+	w.set.mutex.Lock()
+	defer w.set.mutex.Unlock()
+	w.failRead = nil
+	return failure
 }
 
 // MarkRead records that the owner of a value watch has the key's value as of sequence or later.
 func (w *Watch) MarkRead(sequence uint64) {
-	set := &w.session.pool.watches
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	w.readCursor.Sequence, w.outageErr = max(w.readCursor.Sequence, sequence+1), nil
+	w.set.lock()
+	defer w.set.unlock()
+	w.set.core.MarkRead(&w.core, sequence)
 }

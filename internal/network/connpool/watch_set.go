@@ -1,157 +1,160 @@
 package connpool
 
 import (
-	"maps"
-	"slices"
+	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/core/watcher"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	// A host reads for its watches about once per interval of quorum.HintIntervals, after a burst of watchReadBurstCount.
-	watchReadBurstCount = 2
-	// watchPollInterval is the period of the check that needs no hint. An outage is reported within it
-	// plus watchCheckTimeout, which is the least timeout of a check, and watchReadTimeout.
-	watchPollInterval = 5 * time.Second
-	watchCheckTimeout = 500 * time.Millisecond
-	watchReadTimeout  = 5 * time.Second
-	// maxBufferedChangeCount suspends the reads of a watch whose consumer is slow.
-	maxBufferedChangeCount = wire.MaxPageCount
-)
-
-// watchSet reads for all watches of a Pool, on one goroutine that runs while there are any. Another polls.
+// watchSet gives a watcher.Set its timer, and a goroutine for each request or check while that is open.
 type watchSet struct {
-	pool   *Pool
-	wakeup chan struct{}
+	pool *Pool
 
-	mutex     sync.Mutex
-	watches   map[uint32]*Watch
-	bySession map[*Session]map[uint32]*Watch
-	due       []*Watch
-	intervals quorum.HintIntervals
-	lastID    uint32
-	isRunning bool
+	mutex sync.Mutex
+	core  *watcher.Set
+	timer *time.Timer
+	// timerDeadline is zero unless the timer runs.
+	timerDeadline time.Time
+	isClosed      bool
 }
 
 func (s *watchSet) initialize(pool *Pool) {
-	s.pool, s.wakeup = pool, make(chan struct{}, 1)
-	s.watches, s.bySession = map[uint32]*Watch{}, map[*Session]map[uint32]*Watch{}
+	s.pool, s.core = pool, watcher.NewSet(pool.config.Members, rand.Uint64())
+	s.timer = time.AfterFunc(time.Hour, func() {
+		s.lock()
+		s.timerDeadline = time.Time{}
+		s.unlock()
+	})
+	s.timer.Stop()
 }
 
-func (s *watchSet) addWatch(watch *Watch) error {
+func (s *watchSet) lock() {
 	s.mutex.Lock()
+	s.core.BeginEvent(time.Now(), s.pool.GetMembers())
+}
+
+// unlock carries out the effects of the calls since lock.
+func (s *watchSet) unlock() {
 	defer s.mutex.Unlock()
-	if err := watch.session.CheckOpen(); err != nil {
-		return err
+	effects := s.core.TakeEffects()
+	for _, woken := range effects.Woken {
+		woken.Owner.(*Watch).wake()
 	}
-	if len(s.watches) >= wire.MaxSubscriptionsPerConnection {
-		return ErrTooManyWatches
+	if s.isClosed {
+		return
 	}
-	for s.lastID++; s.watches[s.lastID] != nil; {
-		s.lastID++
+	// A timer that is too early costs one call, and moving it after every event would cost more.
+	if deadline := effects.Deadline; !deadline.IsZero() && (s.timerDeadline.IsZero() || deadline.Before(s.timerDeadline)) {
+		s.timerDeadline = deadline
+		s.timer.Reset(time.Until(deadline))
 	}
-	watch.id, s.watches[s.lastID] = s.lastID, watch
-	if s.bySession[watch.session] == nil {
-		s.bySession[watch.session] = map[uint32]*Watch{}
+	for _, request := range effects.Requests {
+		s.pool.goroutines.Go(func() { s.runRequest(request) })
 	}
-	s.bySession[watch.session][watch.id] = watch
-	s.scheduleRead(watch)
-	if !s.isRunning {
-		s.isRunning = true
-		s.pool.goroutines.Go(s.run)
+	if ended := effects.Unsubscribed; len(ended) > 0 {
+		s.pool.goroutines.Go(func() { s.unsubscribe(ended) })
 	}
-	return nil
+	if check := effects.Check; check != nil {
+		s.pool.goroutines.Go(func() { s.runCheck(check) })
+	}
 }
 
-func (s *watchSet) isActive(watch *Watch) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return watch.finalErr == nil
+func convertSubscription(watch *watcher.Watch, fromSequence uint64) subscription {
+	return subscription{
+		session: watch.Session.Owner.(*Session), id: watch.GetID(), keyOrPrefix: watch.KeyOrPrefix,
+		fromSequence: fromSequence,
+	}
 }
 
-func (s *watchSet) endWatch(watch *Watch, cause error) {
-	s.mutex.Lock()
-	isActive := watch.finalErr == nil
-	if isActive {
-		watch.finalErr = cause
-		delete(s.watches, watch.id)
-		if delete(s.bySession[watch.session], watch.id); len(s.bySession[watch.session]) == 0 {
-			delete(s.bySession, watch.session)
+func (s *watchSet) unsubscribe(watches []*watcher.Watch) {
+	subscriptions := make([]subscription, len(watches))
+	for index, watch := range watches {
+		subscriptions[index] = convertSubscription(watch, 0)
+	}
+	s.pool.driver.unsubscribe(subscriptions)
+}
+
+func convertWatchRead(read *watcher.Read) readRequest {
+	request := readRequest{
+		session: read.Session.Owner.(*Session), query: read.Query, throughSequence: read.ThroughSequence, isBackground: true,
+	}
+	for index, cursor := range read.Cursors {
+		watch, from := read.Watches[index], &wire.ChangeCursor{Sequence: cursor.Sequence, Offset: cursor.Offset}
+		request.watchReads = append(request.watchReads, &wire.WatchRead{KeyOrPrefix: watch.KeyOrPrefix, From: from})
+		request.watchSessions = append(request.watchSessions, watch.Session.Owner.(*Session))
+	}
+	return request
+}
+
+func (s *watchSet) runRequest(request *watcher.Request) {
+	subscriptions, reads := make([]subscription, len(request.Subscriptions)), make([]readRequest, len(request.Reads))
+	for index, added := range request.Subscriptions {
+		subscriptions[index] = convertSubscription(added.Watch, added.FromSequence)
+	}
+	for index, read := range request.Reads {
+		reads[index] = convertWatchRead(read)
+	}
+	if len(reads) == 0 {
+		s.pool.driver.subscribe(subscriptions)
+	} else {
+		ctx, cancel := s.pool.withTransferTimeout(context.Background(), watcher.ReadTimeout)
+		defer cancel()
+		for index, outcome := range s.pool.driver.readAll(ctx, subscriptions, reads) {
+			request.Reads[index].Outcome = convertOutcome(s.pool.decodeRead(outcome.encodedResult, outcome.err))
 		}
 	}
-	s.mutex.Unlock()
-	if isActive {
-		signalWakeup(watch.wakeup)
-		signalWakeup(s.wakeup)
-		s.pool.driver.unsubscribe([]subscription{{session: watch.session, id: watch.id}})
-	}
+	s.lock()
+	defer s.unlock()
+	s.core.HandleResults(request)
 }
 
-func (s *watchSet) endWatches(watches []*Watch, cause error) {
-	for _, watch := range watches {
-		s.endWatch(watch, cause)
-	}
+func convertOutcome(answer ReadResult, err error) watcher.Outcome {
+	return watcher.Outcome{Result: answer.Result, LastChange: answer.LastChange, Epoch: answer.Epoch, Err: err}
 }
 
-func (s *watchSet) getWatches() []*Watch {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Values(s.watches))
-}
-
-func (s *watchSet) getSessionWatches(session *Session) []*Watch {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Values(s.bySession[session]))
-}
-
-// scheduleRead requires s.mutex.
-func (s *watchSet) scheduleRead(watch *Watch) {
-	if watch.isDue || watch.finalErr != nil || watch.changeCount >= maxBufferedChangeCount || watch.getTarget() < watch.readCursor.Sequence {
-		return
+func (s *watchSet) runCheck(check *watcher.Check) {
+	ctx, cancel := context.WithTimeout(s.pool.lifetime, check.Timeout)
+	defer cancel()
+	for reply := range s.pool.driver.checkWatches(ctx, check.Members, check.Message) {
+		s.mutex.Lock()
+		isSettled := s.core.AddStatus(check, reply.member, reply.message.GetWatchStatus(), reply.epoch, reply.err)
+		s.mutex.Unlock()
+		if isSettled {
+			break
+		}
 	}
-	if watch.valuePacer != nil {
-		signalWakeup(watch.wakeup)
-		return
-	}
-	if len(s.due) == 0 {
-		signalWakeup(s.wakeup)
-	}
-	watch.isDue, s.due = true, append(s.due, watch)
+	s.lock()
+	defer s.unlock()
+	s.core.EndCheck(check)
 }
 
 func (s *watchSet) handleHints(member int, hints *wire.Hints) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.intervals.RecordInterval(member, hints.GetIntervalMs())
-	for index := range min(len(hints.GetSubscriptions()), len(hints.GetSequences())) {
-		if watch := s.watches[hints.Subscriptions[index]]; watch != nil {
-			if watch.hints.RecordHint(member, hints.Sequences[index]); hints.Sequences[index] >= watch.readCursor.Sequence {
-				s.scheduleRead(watch)
-			}
-		}
-	}
+	s.lock()
+	defer s.unlock()
+	s.core.HandleHints(member, hints)
 }
 
 func (s *watchSet) forgetMember(member int) {
-	s.forgetHints(func(hints *quorum.HintTally) { hints.ForgetMember(member) })
+	s.lock()
+	defer s.unlock()
+	s.core.ForgetMember(member)
 }
 
-// forgetHints calls forget with the hints of each watch.
-func (s *watchSet) forgetHints(forget func(*quorum.HintTally)) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, watch := range s.watches {
-		forget(&watch.hints)
-	}
+func (s *watchSet) closeSession(session *Session) {
+	s.lock()
+	defer s.unlock()
+	s.core.EndSession(&session.watches, hostapi.ErrClosed)
 }
 
-func signalWakeup(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
-	}
+func (s *watchSet) close() {
+	s.lock()
+	defer s.unlock()
+	s.isClosed = true
+	s.timer.Stop()
+	s.core.EndAll(hostapi.ErrClosed)
 }

@@ -3,6 +3,7 @@ package quorum
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 
@@ -23,53 +24,59 @@ func ComputeWatchSetDigest(ids []uint32) []byte {
 	return digest[:]
 }
 
-// CheckedWatch is a subscription, and the first block that its watch has not read completely.
-type CheckedWatch struct {
-	ID           uint32
-	FromSequence uint64
+// objection is what the members state against one watch.
+type objection struct {
+	// members state that it may have changed. Those in unauthorized give that reason.
+	members, unauthorized MemberSet
 }
 
-type watchVerdict struct {
-	fromSequence uint64
-	// objecting have stated that the watch may have changed.
-	objecting MemberSet
-}
-
-// WatchCheck decides which of a host's watches are unchanged (R6).
+// WatchCheck decides which of a host's watches are unchanged (R6). Its work follows the watches that members list.
 type WatchCheck struct {
-	members      *membership.MemberList
-	verdicts     map[uint32]watchVerdict
-	sequences    [wire.MaxMemberCount]uint64
-	epochDigests [wire.MaxMemberCount][]byte
+	members          *membership.MemberList
+	watchCount       int
+	findFromSequence func(id uint32) (sequence uint64, isKnown bool)
+	objections       map[uint32]objection
+	statuses         []memberStatus
 	// counted is the largest set of members that have the host's subscriptions and agree in the epoch.
 	replied, counted MemberSet
 }
 
-// StartWatchCheck also returns the request for every voter.
-func StartWatchCheck(members *membership.MemberList, watches []CheckedWatch) (*WatchCheck, *wire.WatchCheck) {
-	check := &WatchCheck{members: members, verdicts: make(map[uint32]watchVerdict, len(watches))}
-	ids, fromSequence := make([]uint32, len(watches)), uint64(math.MaxUint64)
-	for index, watch := range watches {
-		ids[index], fromSequence, check.verdicts[watch.ID] = watch.ID, min(fromSequence, watch.FromSequence), watchVerdict{fromSequence: watch.FromSequence}
+type memberStatus struct {
+	sequence    uint64
+	epochDigest []byte
+}
+
+// StartWatchCheck takes the number of subscriptions. findFromSequence returns the first block that a watch has not
+// read completely, which never decreases. The verdict is void for a watch that is behind the request's FromSequence.
+func StartWatchCheck(
+	members *membership.MemberList, watchCount int, findFromSequence func(id uint32) (sequence uint64, isKnown bool),
+) *WatchCheck {
+	return &WatchCheck{
+		members: members, watchCount: watchCount, findFromSequence: findFromSequence, objections: map[uint32]objection{},
+		statuses: make([]memberStatus, members.GetMemberCount()),
 	}
-	return check, &wire.WatchCheck{SetDigest: ComputeWatchSetDigest(ids), FromSequence: fromSequence}
 }
 
 // AddStatus takes a voter's only reply. status is nil unless it arrived on a channel that is bound as R3 requires.
 func (c *WatchCheck) AddStatus(member int, status *wire.WatchStatus) {
-	if c.replied.Add(member); !status.GetHasEqualSet() || len(status.Subscriptions) != len(status.LastChanges) || len(status.Subscriptions) > len(c.verdicts) {
+	c.replied.Add(member)
+	listedCount := len(status.GetSubscriptions())
+	if !status.GetHasEqualSet() || listedCount != len(status.LastChanges) || listedCount > c.watchCount {
 		return
 	}
-	c.sequences[member], c.epochDigests[member] = status.Sequence, bytes.Clone(status.EpochDigest)
+	c.statuses[member] = memberStatus{sequence: status.Sequence, epochDigest: bytes.Clone(status.EpochDigest)}
 	for index, id := range status.Subscriptions {
-		if verdict, isKnown := c.verdicts[id]; isKnown && status.LastChanges[index] >= verdict.fromSequence {
-			verdict.objecting.Add(member)
-			c.verdicts[id] = verdict
+		if fromSequence, isKnown := c.findFromSequence(id); isKnown && status.LastChanges[index] >= fromSequence {
+			objected := c.objections[id]
+			if objected.members.Add(member); status.LastChanges[index] == math.MaxUint64 {
+				objected.unauthorized.Add(member)
+			}
+			c.objections[id] = objected
 		}
 	}
 	var agreeing MemberSet
 	for other := range c.replied.All() {
-		if len(c.epochDigests[other]) > 0 && bytes.Equal(c.epochDigests[other], status.EpochDigest) {
+		if digest := c.statuses[other].epochDigest; len(digest) > 0 && bytes.Equal(digest, status.EpochDigest) {
 			agreeing.Add(other)
 		}
 	}
@@ -81,25 +88,52 @@ func (c *WatchCheck) AddStatus(member int, status *wire.WatchStatus) {
 // IsSettled reports that no further reply can confirm another watch.
 func (c *WatchCheck) IsSettled() bool {
 	pendingCount := c.members.GetVoterCount() - c.replied.GetCount()
-	for _, verdict := range c.verdicts {
-		if missingCount := c.members.GetQuorumSize() - (c.counted &^ verdict.objecting).GetCount(); missingCount > 0 && missingCount <= pendingCount {
+	isUndecided := func(objecting MemberSet) bool {
+		missingCount := c.members.GetQuorumSize() - (c.counted &^ objecting).GetCount()
+		return missingCount > 0 && missingCount <= pendingCount
+	}
+	for _, objected := range c.objections {
+		if isUndecided(objected.members) {
 			return false
 		}
 	}
-	return true
+	return !isUndecided(0)
 }
 
-// GetUnchangedSequence reports whether q members state that the watch is unchanged, so that no saved write has changed
-// it. A correct one among them states that through sequence.
-func (c *WatchCheck) GetUnchangedSequence(id uint32) (sequence uint64, isUnchanged bool) {
-	verdict, isKnown := c.verdicts[id]
-	confirming := c.counted &^ verdict.objecting
-	if !isKnown || confirming.GetCount() < c.members.GetQuorumSize() {
+// ListObjectedWatches returns, in ascending order, those for which GetCommonSequence does not hold.
+func (c *WatchCheck) ListObjectedWatches() []uint32 { return slices.Sorted(maps.Keys(c.objections)) }
+
+// GetCommonSequence returns the verdict on every watch to which no member objects.
+func (c *WatchCheck) GetCommonSequence() (sequence uint64, isUnchanged bool) {
+	return c.findConfirmedSequence(c.counted)
+}
+
+// WatchVerdict is the result of a check for one watch.
+type WatchVerdict struct {
+	// IsUnchanged reports that q members state so, and so no saved write has changed the watch. A correct one among
+	// them states that through Sequence.
+	IsUnchanged bool
+	Sequence    uint64
+	// ObjectionCount members state that it may have changed, or with IsUnauthorized that it may not be read.
+	ObjectionCount int
+	IsUnauthorized bool
+}
+
+// GetVerdict takes the id of a watch that the request has covered.
+func (c *WatchCheck) GetVerdict(id uint32) WatchVerdict {
+	objected := c.objections[id]
+	verdict := WatchVerdict{ObjectionCount: objected.members.GetCount(), IsUnauthorized: objected.unauthorized != 0}
+	verdict.Sequence, verdict.IsUnchanged = c.findConfirmedSequence(c.counted &^ objected.members)
+	return verdict
+}
+
+func (c *WatchCheck) findConfirmedSequence(confirming MemberSet) (sequence uint64, isConfirmed bool) {
+	if confirming.GetCount() < c.members.GetQuorumSize() {
 		return 0, false
 	}
 	var sequences [wire.MaxMemberCount]uint64
 	for member := range confirming.All() {
-		sequences[member] = c.sequences[member]
+		sequences[member] = c.statuses[member].sequence
 	}
 	return findVouchedMaximum(c.members, sequences[:]), true
 }

@@ -16,8 +16,10 @@ func buildWatchStatus(sequence uint64) *wire.WatchStatus {
 
 // startWatchCheck has the statuses of two liars and two correct members of seven.
 func startWatchCheck(t *testing.T) *quorum.WatchCheck {
-	check, request := quorum.StartWatchCheck(newFixture(t, 7).oldEpoch.MemberList, []quorum.CheckedWatch{{ID: 1, FromSequence: 8}, {ID: 2, FromSequence: 5}})
-	require.EqualValues(t, 5, request.FromSequence)
+	fromSequences := map[uint32]uint64{1: 8, 2: 5}
+	check := quorum.StartWatchCheck(newFixture(t, 7).oldEpoch.MemberList, 2, func(id uint32) (uint64, bool) {
+		return fromSequences[id], fromSequences[id] != 0
+	})
 	for member, sequence := range []uint64{math.MaxUint64, math.MaxUint64, 9, 10} {
 		check.AddStatus(member, buildWatchStatus(sequence))
 	}
@@ -29,9 +31,7 @@ func TestR6LiarsCannotMoveCursorBeyondCorrectMembers(t *testing.T) {
 	status.Subscriptions, status.LastChanges = []uint32{1}, []uint64{7} // The watch has read that change.
 	check.AddStatus(4, status)
 	require.True(t, check.IsSettled())
-	sequence, isUnchanged := check.GetUnchangedSequence(1)
-	require.True(t, isUnchanged)
-	require.EqualValues(t, 12, sequence)
+	require.Equal(t, quorum.WatchVerdict{IsUnchanged: true, Sequence: 12}, check.GetVerdict(1))
 }
 
 func TestR6WatchIsUnchangedOnlyWithQuorum(t *testing.T) {
@@ -48,10 +48,8 @@ func TestR6WatchIsUnchangedOnlyWithQuorum(t *testing.T) {
 		require.False(t, check.IsSettled(), name)
 		check.AddStatus(6, nil)
 		require.True(t, check.IsSettled(), name)
-		_, isUnchanged := check.GetUnchangedSequence(1)
-		require.False(t, isUnchanged, name)
-		_, isUnchanged = check.GetUnchangedSequence(2)
-		require.Equal(t, name == "changed", isUnchanged, name)
+		require.False(t, check.GetVerdict(1).IsUnchanged, name)
+		require.Equal(t, name == "changed", check.GetVerdict(2).IsUnchanged, name)
 	}
 }
 

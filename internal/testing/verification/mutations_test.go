@@ -37,7 +37,9 @@ type detector struct {
 	packagePath, testName, expectedOutput string
 }
 
-var mutations = slices.Concat(protocolMutations, requestPathMutations, authenticationMutations, grantMutations)
+var mutations = slices.Concat(
+	protocolMutations, requestPathMutations, authenticationMutations, grantMutations, watchMutations,
+)
 
 var protocolMutations = []mutation{
 	{
