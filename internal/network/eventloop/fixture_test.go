@@ -33,17 +33,20 @@ type fixture struct {
 	endTurn HandlerFunc
 }
 
-func newFixture(t testing.TB, options Options) *fixture {
-	cluster := pkitest.NewCluster(pkitest.Options{Time: time.Now()})
+// buildTLSConfigs returns configurations that match those of any other call with the same clusterTime.
+func buildTLSConfigs(clusterTime time.Time) (serverConfig, clientConfig *tls.Config) {
+	cluster := pkitest.NewCluster(pkitest.Options{Time: clusterTime})
 	key := cluster.Companies[0].Issue(pki.RoleReplicaChannel, "", time.Now())
 	certificate := transport.NewCertificate(key.PrivateKey, key.Chain)
+	return transport.NewServerConfig(transport.PeerProtocol, func() *tls.Certificate { return certificate }),
+		transport.NewClientConfig(transport.PeerProtocol, cluster.Genesis.Epoch.MemberList, 0)
+}
+
+func newFixture(t testing.TB, options Options) *fixture {
 	loop, err := New(options)
 	require.NoError(t, err)
-	f := &fixture{
-		t: t, loop: loop,
-		serverConfig: transport.NewServerConfig(transport.PeerProtocol, func() *tls.Certificate { return certificate }),
-		clientConfig: transport.NewClientConfig(transport.PeerProtocol, cluster.Genesis.Epoch.MemberList, 0),
-	}
+	f := &fixture{t: t, loop: loop}
+	f.serverConfig, f.clientConfig = buildTLSConfigs(time.Now())
 	f.connectTCP = f.connectLoopback
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
