@@ -31,8 +31,11 @@ type Config struct {
 	// ObserveQuorumWait, if set, is the function of assembler.Config.
 	ObserveQuorumWait func(wait time.Duration)
 	// WrapSink, if set, replaces the sending half of every connection.
-	WrapSink func(sink exchange.Sink) exchange.Sink
+	WrapSink SinkWrapper
 }
+
+// SinkWrapper returns the replacement of sink. Other goroutines may use sink only in a function that they pass to post.
+type SinkWrapper func(sink exchange.Sink, post func(function func()) (isPosted bool)) exchange.Sink
 
 // Gateway serves hosts. It is safe for concurrent use.
 type Gateway struct {
@@ -49,7 +52,7 @@ type Gateway struct {
 // New returns a gateway that serves hosts once it runs. The caller must call Run.
 func New(config Config) (*Gateway, error) {
 	if config.WrapSink == nil {
-		config.WrapSink = func(sink exchange.Sink) exchange.Sink { return sink }
+		config.WrapSink = func(sink exchange.Sink, _ func(func()) bool) exchange.Sink { return sink }
 	}
 	g := &Gateway{config: config, isStarted: make(chan struct{}), shardRequests: make(chan struct{})}
 	first, err := newShard(&g.config)

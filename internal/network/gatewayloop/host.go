@@ -53,7 +53,7 @@ func (s *shard) adoptHost(conn *transport.Conn, accepted *acceptor.Conn, onClose
 	conn.SetOptions(options)
 	err := s.loop.Adopt(conn, func(adopted *eventloop.Conn) eventloop.Receiver {
 		h.Conn = adopted
-		h.core = s.core.AddHost(s.loop.GetTime(), s.config.WrapSink(h))
+		h.core = s.core.AddHost(s.loop.GetTime(), s.config.WrapSink(h, s.loop.Post))
 		return h
 	})
 	if err != nil {

@@ -32,7 +32,7 @@ func (s *shard) serveLink(_ context.Context, dialed *gatewaylink.Dialed, onLinke
 	err := s.loop.AdoptDialedLink(dialed.Base, dialed.DialStripe, func(conn *eventloop.Conn) eventloop.Receiver {
 		defer onLinked()
 		l.conn, s.links[l.member] = conn, l
-		s.setLink(l.member, s.config.WrapSink(Sink{conn}))
+		s.setLink(l.member, s.config.WrapSink(Sink{conn}, s.loop.Post))
 		return l
 	})
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
 	"github.com/rivenmoor/heptad/internal/network/transport"
-	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
 
@@ -20,7 +19,7 @@ type exchangePath struct {
 	quorumWaits prometheus.Histogram
 }
 
-func newExchangePath(links gatewaylink.Config, wrapSink func(exchange.Sink) exchange.Sink) (requestPath, error) {
+func newExchangePath(links gatewaylink.Config, wrapSink gatewayloop.SinkWrapper) (requestPath, error) {
 	quorumWaits := prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name: quorumWaitName, Help: quorumWaitHelp, Buckets: prometheus.ExponentialBuckets(250e-6, 2, 15),
 	})

@@ -20,10 +20,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
+	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
-	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 	"github.com/rivenmoor/heptad/internal/server/reload"
@@ -61,7 +61,7 @@ type requestPath interface {
 // SinkWrappers replace the sending half of every connection, on each request path. Either may be nil.
 type SinkWrappers struct {
 	WrapPacketSink func(channel.Sink) channel.Sink
-	WrapItemSink   func(exchange.Sink) exchange.Sink
+	WrapItemSink   gatewayloop.SinkWrapper
 }
 
 // RunWith serves with wrappers until ctx ends, and then returns nil.

@@ -36,7 +36,9 @@ func RunReplica(ctx context.Context, settings *config.Replica, logger *slog.Logg
 func RunGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logger, controlPath string) error {
 	controller := &GatewayController{}
 	return runWithControlServer(controlPath, newModeMux(controller.SetMode, logger), func() error {
-		return gateway.RunWith(ctx, settings, logger, gateway.SinkWrappers{WrapPacketSink: controller.WrapSink})
+		return gateway.RunWith(ctx, settings, logger, gateway.SinkWrappers{
+			WrapPacketSink: controller.WrapSink, WrapItemSink: controller.WrapItemSink,
+		})
 	})
 }
 

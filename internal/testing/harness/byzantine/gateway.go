@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
 )
 
@@ -41,90 +40,81 @@ func (c *GatewayController) SetMode(mode string) (Outcome, error) {
 	return Outcome{}, nil
 }
 
-// WrapSink applies the current mode to the packets that the gateway sends to one host or replica.
-func (c *GatewayController) WrapSink(sink channel.Sink) channel.Sink {
-	return &faultySink{Sink: sink, controller: c}
+// packetOutput sends the packets, or the items, of one connection.
+type packetOutput[Packet any] interface {
+	sendPacket(packet Packet)
+	// sendDelayed is sendPacket for a timer's goroutine.
+	sendDelayed(packet Packet)
+	// forgePacket returns a changed copy of packet. earlier has passed on the same connection.
+	forgePacket(packet, earlier Packet) Packet
 }
 
-type faultySink struct {
-	channel.Sink
-	controller *GatewayController
-
+// packetFaults applies a mode to the packets of one connection.
+type packetFaults[Packet any] struct {
 	mutex sync.Mutex
 	// earlier is a sample of the packets that passed while a mode was active.
-	earlier []channel.Packet
+	earlier []Packet
 	// withheld is sent after the next packet.
-	withheld *channel.Packet
+	withheld *Packet
 }
 
-func (s *faultySink) QueuePacket(packet channel.Packet) {
-	if active := s.controller.current.Load(); active != nil {
-		s.applyMode(active, packet)
-	} else {
-		s.Sink.QueuePacket(packet)
-	}
-}
-
-func (s *faultySink) applyMode(active *activation, packet channel.Packet) {
+// applyMode retains packet.
+func (f *packetFaults[Packet]) applyMode(active *activation, packet Packet, output packetOutput[Packet]) {
 	mode := active.mode
 	if mode == workload.ModeMixed { // A draw of ModeMixed itself passes the packet unchanged.
 		mode = workload.ByzantineGatewayModes[rand.IntN(len(workload.ByzantineGatewayModes))]
 	}
-	packet.Body = bytes.Clone(packet.Body)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.samplePacket(packet)
-	overtaken := s.withheld
-	s.withheld = nil
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.samplePacket(packet)
+	overtaken := f.withheld
+	f.withheld = nil
 	switch {
 	case mode == workload.ModeDrop:
 		active.countEffects("dropped_packets", 1)
 	case mode == workload.ModeDelay:
-		time.AfterFunc(rand.N(maxPacketDelay), func() {
-			s.Sink.QueuePacket(packet)
-			s.Flush()
-		})
+		time.AfterFunc(rand.N(maxPacketDelay), func() { output.sendDelayed(packet) })
 		active.countEffects("delayed_packets", 1)
 	case mode == workload.ModeReplay:
-		s.Sink.QueuePacket(packet)
-		s.Sink.QueuePacket(s.drawEarlierPacket())
+		output.sendPacket(packet)
+		output.sendPacket(f.drawEarlierPacket())
 		active.countEffects("replayed_packets", 1)
 	case mode == workload.ModeReorder && overtaken == nil:
-		s.withheld = new(packet)
+		f.withheld = new(packet)
 	case mode == workload.ModeForge:
-		s.Sink.QueuePacket(s.forgePacket(packet))
+		output.sendPacket(output.forgePacket(packet, f.drawEarlierPacket()))
 		active.countEffects("forged_packets", 1)
 	default:
-		s.Sink.QueuePacket(packet)
+		output.sendPacket(packet)
 	}
 	if overtaken != nil {
-		s.Sink.QueuePacket(*overtaken)
+		output.sendPacket(*overtaken)
 		active.countEffects("reordered_packets", 1)
 	}
 }
 
-func (s *faultySink) samplePacket(packet channel.Packet) {
-	if len(s.earlier) < replayedPacketCount {
-		s.earlier = append(s.earlier, packet)
+func (f *packetFaults[Packet]) samplePacket(packet Packet) {
+	if len(f.earlier) < replayedPacketCount {
+		f.earlier = append(f.earlier, packet)
 	} else {
-		s.earlier[rand.IntN(replayedPacketCount)] = packet
+		f.earlier[rand.IntN(replayedPacketCount)] = packet
 	}
 }
 
-func (s *faultySink) drawEarlierPacket() channel.Packet { return s.earlier[rand.IntN(len(s.earlier))] }
+func (f *packetFaults[Packet]) drawEarlierPacket() Packet {
+	return f.earlier[rand.IntN(len(f.earlier))]
+}
 
-// forgePacket flips a bit, truncates the body, substitutes that of another packet, or states that the route is closed.
-func (s *faultySink) forgePacket(packet channel.Packet) channel.Packet {
-	switch choice := rand.IntN(4); {
-	case choice == 0 || len(packet.Body) == 0:
-		packet.Kind, packet.Body = channel.ClosePacket, nil
-	case choice == 1:
-		packet.Body = bytes.Clone(packet.Body)
-		packet.Body[rand.IntN(len(packet.Body))] ^= 1 << rand.IntN(8)
-	case choice == 2:
-		packet.Body = packet.Body[:rand.IntN(len(packet.Body))]
+// forgeBody flips a bit of a copy of body, truncates body, or returns earlierBody. body must not be empty.
+func forgeBody(body, earlierBody []byte) []byte {
+	switch rand.IntN(3) {
+	case 0:
+		body = bytes.Clone(body)
+		body[rand.IntN(len(body))] ^= 1 << rand.IntN(8)
+		return body
+	case 1:
+		return body[:rand.IntN(len(body))]
 	default:
-		packet.Body = s.drawEarlierPacket().Body
+		return earlierBody
 	}
-	return packet
 }
