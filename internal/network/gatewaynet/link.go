@@ -17,12 +17,9 @@ func newLinkConn(link *stripe.Link) *PacketConn {
 	return &PacketConn{conn: link, getRoundTrip: link.GetRoundTrip}
 }
 
-// AcceptLink answers the wire.LinkRequest that conn has carried. It returns nil if refusal is not.
-func AcceptLink(conn *transport.Conn, stripes *stripe.Registry, refusal error) *PacketConn {
-	gatewaylink.AnswerRequest(conn, refusal)
-	if refusal != nil {
-		return nil
-	}
+// AcceptLink accepts the wire.LinkRequest that conn has carried.
+func AcceptLink(conn *transport.Conn, stripes *stripe.Registry) *PacketConn {
+	gatewaylink.AnswerRequest(conn, nil)
 	conn.SetOptions(buildLinkOptions(maxBatchBytes))
 	return newLinkConn(stripes.UpgradeAccepted(conn))
 }

@@ -39,44 +39,45 @@ func (r *replica) newAuditRecorder(settings *config.Replica, fileSystem vfs.FS, 
 	})
 }
 
-// authorizeSession returns the session's identity if it is admitted, and is an operator or has permission in its company.
-func (c *clientConn) authorizeSession(session, permission uint32) (*membership.Identity, error) {
-	reader := c.GetIdentity(session, time.Now())
+// authorizeCaller requires that reader, which may be nil, is admitted, and is an operator or has permission in its
+// company.
+func (r *replica) authorizeCaller(reader *membership.Identity, permission uint32) error {
 	if reader == nil {
-		return nil, service.ErrNoSession
+		return service.ErrNoSession
 	}
-	result, err := service.ReadLocally(c.replica.node, reader,
+	result, err := service.ReadLocally(r.node, reader,
 		&wire.Query{Kind: &wire.Query_Permissions{Permissions: &wire.PermissionsQuery{}}})
 	if err == nil && result.Permissions&permission == 0 {
 		err = fmt.Errorf("%w: only an admitted operator, or a grantee of audit or backup, may read audit logs or backups",
 			service.ErrSessionNotAdmitted)
 	}
-	return reader, err
+	return err
 }
 
-// handleAuditFetch reads on another goroutine, so that a stuck disk blocks no other request.
-func (c *clientConn) handleAuditFetch(requestID uint64, request *wire.AuditFetch) error {
-	server := c.replica
-	reader, err := c.authorizeSession(request.GetSession(), restore.PermissionAudit)
-	if err != nil {
+// startAuditFetch reads on another goroutine, so that a stuck disk blocks no other request. It calls reply unless it
+// returns the cause of a refusal.
+func (r *replica) startAuditFetch(
+	reader *membership.Identity, request *wire.AuditFetch, reply func(*wire.AuditPage, error),
+) error {
+	if err := r.authorizeCaller(reader, restore.PermissionAudit); err != nil {
 		return err
 	}
-	if err := server.frontend.ChargeRequest(reader, auditFetchCost, time.Now()); err != nil {
+	if err := r.path.ChargeRequest(reader, auditFetchCost, time.Now()); err != nil {
 		return err
 	}
-	fetchCount := &server.auditFetchCounts[reader.Member]
+	fetchCount := &r.auditFetchCounts[reader.Member]
 	if fetchCount.Add(1) > maxAuditFetchesPerCompany {
 		fetchCount.Add(-1)
 		return fmt.Errorf("%w: too many audit fetches", service.ErrOverloaded)
 	}
-	company, request := server.node.GetServingState().Members.Members[reader.Member].Name, request.CloneVT()
+	company, request := r.node.GetServingState().Members.Members[reader.Member].Name, request.CloneVT()
 	go func() {
-		page, err := server.audit.Fetch(c.server.ctx, company, request)
+		page, err := r.audit.Fetch(r.gatewayLinks.ctx, company, request)
 		fetchCount.Add(-1)
 		if errors.Is(err, auditlog.ErrUnavailable) {
 			err = fmt.Errorf("%w: %w", service.ErrUnavailable, err)
 		}
-		c.sendReply(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_AuditPage{AuditPage: page}}, err)
+		reply(page, err)
 	}()
 	return nil
 }

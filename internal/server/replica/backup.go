@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
@@ -15,19 +16,19 @@ import (
 // backupSignatureCost is in requests of the company's rate.
 const backupSignatureCost = 16
 
-// handleBackupFetch signs a checkpoint for any operator or grantee of backup whose company requested it, and
-// gives its content only to the own company's.
-func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFetch) error {
-	server := c.replica
-	reader, err := c.authorizeSession(request.GetSession(), restore.PermissionBackup)
-	if err != nil {
+// startBackupFetch signs a checkpoint for any operator or grantee of backup whose company requested it, and
+// gives its content only to the own company's. It calls reply unless it returns the cause of a refusal.
+func (r *replica) startBackupFetch(
+	reader *membership.Identity, request *wire.BackupFetch, reply func(*wire.BackupPart, error),
+) error {
+	if err := r.authorizeCaller(reader, restore.PermissionBackup); err != nil {
 		return err
 	}
-	if request.Part != nil && reader.Member != server.self {
+	if request.Part != nil && reader.Member != r.self {
 		return fmt.Errorf("%w: the content of a backup is for the operators of this replica's company",
 			service.ErrSessionNotAdmitted)
 	}
-	serving := server.node.GetServingState()
+	serving := r.node.GetServingState()
 	digest, err := serving.RequestedCheckpoints.GetDigest(reader.Member, request.Sequence)
 	if err != nil {
 		return err
@@ -37,12 +38,13 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 		if err != nil {
 			return err
 		}
-		return c.startBackupRead(requestID, snapshot, int(*request.Part))
+		return r.startBackupRead(snapshot, int(*request.Part), reply)
 	}
-	if err := errors.Join(server.frontend.ChargeRequest(reader, backupSignatureCost, time.Now()), server.frontend.CheckServing(serving, time.Now())); err != nil {
+	rateErr := r.path.ChargeRequest(reader, backupSignatureCost, time.Now())
+	if err := errors.Join(rateErr, r.credentials.Load().CheckServing(serving, time.Now())); err != nil {
 		return err
 	}
-	c.sendBackupPart(requestID, &wire.BackupPart{
+	reply(&wire.BackupPart{
 		Epoch: serving.Epoch.Encoded, StateDigest: digest[:], Chain: serving.ActiveKey.Chain,
 		Signature: serving.ActiveKey.GetMemberSigner().Sign(operation.BuildCheckpointBytes(serving.Epoch, request.Sequence, digest)),
 	}, nil)
@@ -50,13 +52,13 @@ func (c *clientConn) handleBackupFetch(requestID uint64, request *wire.BackupFet
 }
 
 // startBackupRead reads on another goroutine, and releases snapshot.
-func (c *clientConn) startBackupRead(requestID uint64, snapshot *mvcc.Snapshot, part int) error {
+func (r *replica) startBackupRead(snapshot *mvcc.Snapshot, part int, reply func(*wire.BackupPart, error)) error {
 	if chunkCount := snapshot.GetChunkCount(); part < 0 || part > chunkCount {
 		snapshot.Release()
 		return fmt.Errorf("%w: part=%d chunk_count=%d", service.ErrInvalidMessage, part, chunkCount)
 	}
-	if c.replica.backupReadCount.Add(1) > wire.MaxBackupReadCount {
-		c.replica.backupReadCount.Add(-1)
+	if r.backupReadCount.Add(1) > wire.MaxBackupReadCount {
+		r.backupReadCount.Add(-1)
 		snapshot.Release()
 		return fmt.Errorf("%w: too many reads of a backup", service.ErrOverloaded)
 	}
@@ -66,8 +68,8 @@ func (c *clientConn) startBackupRead(requestID uint64, snapshot *mvcc.Snapshot, 
 			data, err = readRepairedChunk(snapshot, part-1)
 		}
 		snapshot.Release()
-		c.replica.backupReadCount.Add(-1)
-		c.sendBackupPart(requestID, &wire.BackupPart{Data: data}, err)
+		r.backupReadCount.Add(-1)
+		reply(&wire.BackupPart{Data: data}, err)
 	}()
 	return nil
 }
@@ -81,8 +83,4 @@ func readRepairedChunk(snapshot *mvcc.Snapshot, index int) ([]byte, error) {
 			return data, err
 		}
 	}
-}
-
-func (c *clientConn) sendBackupPart(requestID uint64, part *wire.BackupPart, cause error) {
-	c.sendReply(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_BackupPart{BackupPart: part}}, cause)
 }

@@ -16,13 +16,13 @@ import (
 type clientConn struct {
 	*frontend.Connection
 	replica *replica
-	server  *linkServer
+	driver  *frontendDriver
 	channel *terminator.Channel
 
 	subscriber *watching.Subscriber // Nil until the first subscription.
 }
 
-func (c *clientConn) Resume() { c.server.resumed.push(c.channel) }
+func (c *clientConn) Resume() { c.driver.resumed.push(c.channel) }
 
 func (c *clientConn) EndAuthentication(*membership.Identity) { c.channel.RecordSession() }
 
@@ -35,7 +35,7 @@ func (c *clientConn) HandleSessionClosed(session uint32) {
 func (c *clientConn) HandleRequest(message *wire.ClientMessage, effects *frontend.Effects) error {
 	switch body := message.Body.(type) {
 	case *wire.ClientMessage_Status:
-		report, err := c.replica.buildStatusReport(c.server.ctx)
+		report, err := c.replica.buildStatusReport(c.replica.gatewayLinks.ctx)
 		if err == nil {
 			c.QueueMessage(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_StatusReport{StatusReport: report}}, effects)
 		}
@@ -48,12 +48,27 @@ func (c *clientConn) HandleRequest(message *wire.ClientMessage, effects *fronten
 		c.getSubscriber().Unsubscribe(body.Unsubscribe)
 		return nil
 	case *wire.ClientMessage_AuditFetch:
-		return c.handleAuditFetch(message.RequestId, body.AuditFetch)
+		return c.replica.startAuditFetch(c.GetIdentity(body.AuditFetch.GetSession(), effects.Now), body.AuditFetch,
+			func(page *wire.AuditPage, cause error) {
+				reply := &wire.ReplicaMessage_AuditPage{AuditPage: page}
+				c.sendReply(&wire.ReplicaMessage{RequestId: message.RequestId, Body: reply}, cause)
+			})
 	case *wire.ClientMessage_BackupFetch:
-		return c.handleBackupFetch(message.RequestId, body.BackupFetch)
+		return c.replica.startBackupFetch(c.GetIdentity(body.BackupFetch.GetSession(), effects.Now), body.BackupFetch,
+			func(part *wire.BackupPart, cause error) {
+				reply := &wire.ReplicaMessage_BackupPart{BackupPart: part}
+				c.sendReply(&wire.ReplicaMessage{RequestId: message.RequestId, Body: reply}, cause)
+			})
 	default:
 		return fmt.Errorf("%w: it has no known body", service.ErrInvalidMessage)
 	}
+}
+
+func (c *clientConn) getSubscriber() *watching.Subscriber {
+	if c.subscriber == nil {
+		c.subscriber = c.replica.watches.NewSubscriber(c.Connection)
+	}
+	return c.subscriber
 }
 
 // sendReply sends message, or a refusal for cause, from any goroutine.

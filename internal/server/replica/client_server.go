@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
@@ -29,7 +28,6 @@ type clientServer struct {
 	*replica
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
-	links     *linkServer
 	gateway   *embeddedGateway
 }
 
@@ -37,13 +35,9 @@ func (r *replica) serveClients(ctx context.Context, listener net.Listener) {
 	server := &clientServer{
 		replica:   r,
 		tlsConfig: transport.NewServerConfig(transport.GatewayProtocol, r.getCertificate, transport.LinkProtocol),
-		limiter:   transport.NewHandshakeLimiter(getCoreCount() / 2),
+		limiter:   r.gatewayLinks.limiter,
 	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	server.links = r.newLinkServer(ctx, server.limiter)
-	defer server.links.handshakes.Wait()
-	workers.Go(server.links.run)
+	defer r.gatewayLinks.handshakes.Wait()
 	server.gateway = &embeddedGateway{replica: r, ctx: ctx, listenAddress: listener.Addr().String()}
 	defer server.gateway.workers.Wait()
 	connections := &acceptor.Acceptor{
@@ -63,7 +57,7 @@ func (s *clientServer) serveConnection(ctx context.Context, accepted *acceptor.C
 	defer conn.Close()
 	s.monitor.handshakeCount.Add(1)
 	if conn.GetProtocol() == transport.LinkProtocol {
-		s.links.serveLink(conn, accepted.EndLinkAuthentication)
+		s.gatewayLinks.serveLink(conn, accepted.EndLinkAuthentication)
 		return
 	}
 	s.gateway.serveHost(conn, accepted)

@@ -117,7 +117,7 @@ func TestSessionEndsWhenClosedReplacedOrExpired(t *testing.T) {
 		client.requireStatement(7, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 	}
 	client.conn.Close()
-	require.Eventually(t, func() bool { return f.frontend.Counters.SessionCount.Load() == 0 }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return f.counters.SessionCount.Load() == 0 }, testTimeout, pollInterval)
 }
 
 func TestReplicaWithoutValidKeyRefusesReadsAndReportsStatus(t *testing.T) {

@@ -63,7 +63,7 @@ func (r *replica) openNode(settings *config.Replica, dependencies Dependencies) 
 		PauseCheckpoint: pauseCheckpoint, CoreCount: getCoreCount(),
 	}
 	nodeConfig.Scrub = node.DefaultScrubPace()
-	nodeConfig.IsSaturated = func() bool { return r.driver != nil && r.driver.isSaturated(time.Now()) }
+	nodeConfig.IsSaturated = func() bool { return r.workers != nil && r.workers.isSaturated(time.Now()) }
 	d, err := r.openOrMoveAside(settings, dependencies, nodeConfig)
 	if err != nil {
 		return nil, err

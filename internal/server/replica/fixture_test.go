@@ -157,7 +157,7 @@ func startFixture(t testing.TB, fileLimit int) *fixture {
 	resumptionKey, keyErr := channel.DeriveResumptionKey(f.genesis.ClusterID, f.cluster.Companies[0].GenerateKey())
 	require.NoError(t, keyErr)
 	f.resumptionKey, f.fileLimit = resumptionKey, fileLimit
-	f.openFrontend()
+	require.NoError(t, f.openClientPath())
 	clientListener := listenOnLoopback(t)
 	f.clientAddress = clientListener.Addr().String()
 

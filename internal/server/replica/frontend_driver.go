@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -11,138 +10,176 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/service"
-	"github.com/rivenmoor/heptad/internal/core/watching"
-	"github.com/rivenmoor/heptad/internal/protocol/audit"
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/core/terminator"
+	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	// maxChannelCount bounds the channels that have a session.
-	maxChannelCount = 256 << 10
-	// maxOutcomeBatches bounds the outcomes that wait for the reply goroutine.
-	maxOutcomeBatches = 4096
-
-	// An announcement takes announcementStep per connection, and at most maxAnnouncementTime or an eighth
-	// of the rotation interval.
-	announcementStep    = time.Millisecond
-	maxAnnouncementTime = 2 * time.Second
+	// A link's reader runs jobs itself for maxInlineDuration, which saves a hand-off each. A longer backlog, and nearly
+	// all of a saturated replica's, must wait in the scheduler, which is fair.
+	maxInlineDuration       = workerFlushInterval
+	saturatedInlineDuration = maxInlineDuration / 10
+	// A batch that is read within maxPipelineGap of the previous one's return was already buffered.
+	maxPipelineGap = 20 * time.Microsecond
 )
 
-// writeOutcomes is what one round of the node loop decided about requests.
-type writeOutcomes struct {
-	blocks  []*node.SignedBlock
-	refused []*operation.Request
-}
-
-// frontendDriver gives the front end its goroutines and timers. It implements frontend.Driver.
+// frontendDriver gives the front end and the terminator their goroutines and timers. It implements clientPath and their
+// Driver interfaces.
 type frontendDriver struct {
-	*replica
-	*workerPool
-	outcomes chan writeOutcomes
+	pathDriver
+	*frontend.Server
+	terminator *terminator.Terminator
+	// resumed holds the channels whose connections are no longer blocked.
+	resumed *workQueue[*terminator.Channel]
 }
 
-// openFrontend requires the node.
 func (r *replica) openFrontend() {
 	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0)-1)) // Consensus always finds a free processor.
-	pool := newWorkerPool(workerCount)
-	r.driver = &frontendDriver{replica: r, workerPool: pool, outcomes: make(chan writeOutcomes, maxOutcomeBatches)}
-	r.watches = watching.NewTracker(r.node, r.hasPendingHints.signal)
-	r.frontend = frontend.NewServer(frontend.Config{
+	r.workers = newWorkerPool(workerCount)
+	d := &frontendDriver{pathDriver: pathDriver{r, r.workers}}
+	d.Server = frontend.NewServer(frontend.Config{
 		RequestVerifier: r.verifier, ObserveFrame: r.observeFrame,
 
-		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: r.driver, ResumptionKey: r.resumptionKey,
+		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: d, ResumptionKey: r.resumptionKey,
 		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: maxChannelCount,
 	}, time.Now())
-	pool.server = r.frontend
-}
-
-func (d *frontendDriver) GetCredentials() *service.Credentials {
-	return &d.credentials.Load().Credentials
-}
-
-func (d *frontendDriver) SubmitRequest(event node.RequestReceived) bool {
-	return d.inbox.pushRequest(event)
+	d.terminator, d.resumed = terminator.New(d, &r.monitor.channelCounters), newWorkQueue[*terminator.Channel]()
+	r.path, r.counters = d, &d.Counters
 }
 
 // StartDiskRead leaves the goroutine to end by itself: it fails at once on a closed store.
 func (d *frontendDriver) StartDiskRead(read func()) { go read() }
 
-func (d *frontendDriver) RecordReads(reads *audit.ReadBuffer) { d.audit.RecordReads(reads) }
-
-func (d *frontendDriver) RecordRefusal(reason wire.RefusalReason, cause error) {
-	d.monitor.recordRefusal(reason, cause)
-}
-
-// submitOutcomes runs on the node loop and never blocks. The clients of dropped outcomes continue with a
-// new attempt (W4).
-func (d *frontendDriver) submitOutcomes(blocks []*node.SignedBlock, refused []*operation.Request) {
-	if len(blocks) == 0 && len(refused) == 0 {
-		return
-	}
-	select {
-	case d.outcomes <- writeOutcomes{blocks: blocks, refused: refused}:
-	default:
-		d.monitor.incrementCounter("client.dropped_outcomes")
-	}
-}
-
 func (d *frontendDriver) run(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for range cap(d.starts) {
-		workers.Go(func() { d.runWorker(ctx) })
+		worker := &frontend.Worker{}
+		workers.Go(func() {
+			d.runWorker(ctx, jobWorker{
+				Worker: &worker.Worker, flush: func() { worker.Flush(nil) },
+				runNextJob: func(now time.Time) bool { return d.RunNextJob(worker, now) },
+			})
+		})
 	}
-	workers.Go(func() { d.sendOutcomes(ctx) })
-	ticker := time.NewTicker(frontend.TickInterval)
-	defer ticker.Stop()
-	for effects := (&frontend.Effects{}); ; effects.Flush(nil) {
-		select {
-		case <-ticker.C:
-			effects.Now = time.Now()
-			d.frontend.HandleTick(effects)
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (d *frontendDriver) sendOutcomes(ctx context.Context) {
-	for effects := (&frontend.Effects{}); ; effects.Flush(nil) {
-		select {
-		case outcomes := <-d.outcomes:
-			effects.Now = time.Now()
-			d.frontend.HandleOutcomes(outcomes.blocks, outcomes.refused, effects)
-			for range len(d.outcomes) { // Under load, one write per connection covers many blocks.
-				outcomes = <-d.outcomes
-				d.frontend.HandleOutcomes(outcomes.blocks, outcomes.refused, effects)
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-// announceBinding binds the client connections, one after another, with keys that the replica is about
-// to use. Otherwise all would sign and verify at the moment of the change, with requests waiting. Nil
-// stands for the current credentials or key. It returns early once the change is urgent, and the
-// remaining connections are bound at their next use.
-func (r *replica) announceBinding(ctx context.Context, credentials *channelCredentials, key *node.SigningKey) {
-	// The second of two announcements must include the result of the first.
-	r.announcementMutex.Lock()
-	defer r.announcementMutex.Unlock()
-	clients, startTime, effects := r.frontend.ListConnections(), time.Now(), &frontend.Effects{}
-	duration := min(time.Duration(len(clients))*announcementStep, maxAnnouncementTime, time.Duration(r.genesis.Message.Parameters.RotationIntervalNs)/8)
-	for index, client := range clients {
-		serving := r.node.GetServingState()
-		hasLostKey := len(serving.Epoch.GetMemberKeys(r.self).StandbyKey) == 0 // M6.
-		if hasLostKey || r.frontend.CheckServing(serving, time.Now()) != nil {
-			return
-		}
-		client.AnnounceBinding(&cmp.Or(credentials, r.credentials.Load()).Credentials, cmp.Or(key, serving.ActiveKey), effects)
+	workers.Go(func() { d.resumeChannels(ctx) })
+	workers.Go(func() {
+		callPeriodically(ctx, terminator.TickInterval, func(now time.Time) {
+			effects := &frontend.Effects{Now: now, IsBusy: true}
+			d.terminator.HandleTick(effects)
+			effects.Flush(nil)
+		})
+	})
+	callPeriodically(ctx, frontend.TickInterval, func(now time.Time) {
+		effects := &frontend.Effects{Now: now}
+		d.HandleTick(effects)
 		effects.Flush(nil)
-		if !retry.SleepFor(ctx, time.Until(startTime.Add(duration*time.Duration(index+1)/time.Duration(len(clients))))) {
-			return
+	})
+}
+
+func (d *frontendDriver) handleReadStateChange() { d.HandleReadStateChange(time.Now()) }
+
+func (d *frontendDriver) handleOutcomes(batches []writeOutcomes) {
+	effects := &frontend.Effects{Now: time.Now()}
+	for _, outcomes := range batches {
+		d.HandleOutcomes(outcomes.blocks, outcomes.refused, effects)
+	}
+	effects.Flush(nil)
+}
+
+// runHintRound flushes a gateway's link once for all its hosts' hints.
+func (d *frontendDriver) runHintRound() bool {
+	effects := &frontend.Effects{Now: time.Now()}
+	defer effects.Flush(nil)
+	return d.watches.RunRound(effects)
+}
+
+func (d *frontendDriver) listAnnouncers() (announcers []bindingAnnouncer) {
+	for _, client := range d.ListConnections() {
+		announcers = append(announcers, func(credentials *service.Credentials, key *node.SigningKey, now time.Time) {
+			effects := &frontend.Effects{Now: now}
+			client.AnnounceBinding(credentials, key, effects)
+			effects.Flush(nil)
+		})
+	}
+	return announcers
+}
+
+func (d *frontendDriver) resumeChannels(ctx context.Context) {
+	effects := &frontend.Effects{IsBusy: true}
+	for ctx.Err() == nil {
+		for _, resumed := range d.resumed.takeAll(ctx) {
+			effects.Now = time.Now()
+			resumed.DeliverMessages(effects)
+		}
+		effects.Flush(nil)
+	}
+}
+
+func (d *frontendDriver) serveLink(
+	ctx context.Context, server *linkServer, conn *transport.Conn, company int, memberListVersion uint64,
+) {
+	link := gatewaynet.AcceptLink(conn, &server.stripes)
+	var stepSender sync.WaitGroup
+	defer stepSender.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stepSender.Go(func() { d.sendMemberListSteps(ctx, link, memberListVersion) })
+	d.receivePackets(link, company)
+}
+
+// sendMemberListSteps sends the steps that follow version (R7), and closes the link when ctx ends.
+func (d *frontendDriver) sendMemberListSteps(ctx context.Context, link channel.Sink, version uint64) {
+	defer link.Close()
+	for isRunning := true; isRunning; isRunning = retry.SleepFor(ctx, frontend.TickInterval) {
+		for steps := d.replica.node.GetServingState().MemberListSteps; version < uint64(len(steps)); version++ {
+			link.QueuePacket(channel.Packet{Kind: channel.MemberListPacket, Body: wire.Encode(steps[version])})
+			link.Flush()
 		}
 	}
+}
+
+func (d *frontendDriver) StartHandshake(route *terminator.Route) channel.Pipe {
+	return d.gatewayLinks.startHandshake(route.Link.Company, route.SendHandshake, func(exporter channel.Exporter) {
+		effects := &frontend.Effects{Now: time.Now()}
+		route.EndHandshake(exporter, effects)
+		effects.Flush(nil)
+	})
+}
+
+func (d *frontendDriver) AcceptChannel(accepted *terminator.Channel, exporter channel.Exporter) terminator.Connection {
+	client := &clientConn{replica: d.replica, driver: d, channel: accepted}
+	client.Connection = d.Accept(accepted, exporter, client)
+	return client.Connection
+}
+
+func (d *frontendDriver) receivePackets(conn *gatewaynet.PacketConn, company int) {
+	link, effects := d.terminator.AddLink(conn, company), &frontend.Effects{}
+	// The reader has had a backlog from busyTime to returnTime.
+	var busyTime, returnTime time.Time
+	_ = conn.ReceiveBatches(func(batch []channel.Packet) error { // The gateway reports the cause of the end.
+		inlineDuration := maxInlineDuration
+		if effects.Now = time.Now(); d.isSaturated(effects.Now) {
+			inlineDuration = saturatedInlineDuration
+		}
+		if effects.Now.Sub(returnTime) > maxPipelineGap {
+			busyTime = effects.Now
+		}
+		for index, packet := range batch {
+			if index > 0 {
+				effects.Now = time.Now()
+			}
+			effects.IsBusy = effects.Now.Sub(busyTime) > inlineDuration
+			link.HandlePacket(packet, effects)
+		}
+		effects.Flush(nil)
+		returnTime = time.Now()
+		return nil
+	})
+	effects.Now = time.Now()
+	link.Close(effects)
+	effects.Flush(nil)
 }

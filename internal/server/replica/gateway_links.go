@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/retry"
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/responder"
 	"github.com/rivenmoor/heptad/internal/core/service"
-	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/stripe"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -24,66 +24,26 @@ import (
 )
 
 const (
-	// maxLinksPerCompany bounds a company's gateways, its replica's embedded one included.
+	// maxLinksPerCompany bounds the links of a company's gateways, its replica's embedded one included.
 	maxLinksPerCompany = 32
-	// A link's reader runs jobs itself for maxInlineDuration, which saves a hand-off each. A longer backlog, and nearly all of a
-	// saturated replica's, must wait in the scheduler, which is fair.
-	maxInlineDuration       = workerFlushInterval
-	saturatedInlineDuration = maxInlineDuration / 10
-	// A batch that is read within maxPipelineGap of the previous one's return was already buffered.
-	maxPipelineGap = 20 * time.Microsecond
+	// gatewayCheckInterval is how soon the link of a gateway that is no longer admitted ends.
+	gatewayCheckInterval = 100 * time.Millisecond
 )
 
-// linkServer serves the links of gateways, and the channels on them (G2, G3). It implements terminator.Driver.
+// linkServer authenticates the links of gateways (G2), and runs the TLS handshakes of the channels on them.
 type linkServer struct {
 	*replica
 	ctx        context.Context
 	tlsConfig  *tls.Config
 	limiter    transport.HandshakeLimiter
-	terminator *terminator.Terminator
 	stripes    stripe.Registry
 	linkCounts [wire.MaxMemberCount]atomic.Int32
 	handshakes sync.WaitGroup
-	// resumed holds the channels whose connections are no longer blocked.
-	resumed *workQueue[*terminator.Channel]
 }
 
 func (r *replica) newLinkServer(ctx context.Context, limiter transport.HandshakeLimiter) *linkServer {
-	server := &linkServer{
-		replica: r, ctx: ctx, tlsConfig: transport.NewServerConfig(transport.ClientProtocol, r.getCertificate), limiter: limiter,
-		resumed: newWorkQueue[*terminator.Channel](),
-	}
-	server.terminator = terminator.New(server, &r.monitor.channelCounters)
-	return server
-}
-
-// run drives the terminator until the server's context ends.
-func (s *linkServer) run() {
-	ticker := time.NewTicker(terminator.TickInterval)
-	defer ticker.Stop()
-	var resumer sync.WaitGroup
-	defer resumer.Wait()
-	resumer.Go(s.resumeChannels)
-	for effects := (&frontend.Effects{IsBusy: true}); ; effects.Flush(nil) {
-		select {
-		case <-ticker.C:
-			effects.Now = time.Now()
-			s.terminator.HandleTick(effects)
-		case <-s.ctx.Done():
-			return
-		}
-	}
-}
-
-func (s *linkServer) resumeChannels() {
-	effects := &frontend.Effects{IsBusy: true}
-	for s.ctx.Err() == nil {
-		for _, resumed := range s.resumed.takeAll(s.ctx) {
-			effects.Now = time.Now()
-			resumed.DeliverMessages(effects)
-		}
-		effects.Flush(nil)
-	}
+	tlsConfig := transport.NewServerConfig(transport.ClientProtocol, r.getCertificate)
+	return &linkServer{replica: r, ctx: ctx, tlsConfig: tlsConfig, limiter: limiter}
 }
 
 // serveLink takes a connection with transport.LinkProtocol, and returns when that has ended.
@@ -108,8 +68,8 @@ func (s *linkServer) serveLink(conn *transport.Conn, onAuthenticated func()) {
 			err = fmt.Errorf("the company of %s has %d links, which is the limit", identity.ID, maxLinksPerCompany)
 		}
 	}
-	link := gatewaynet.AcceptLink(conn, &s.stripes, err)
-	if link == nil {
+	if err != nil {
+		gatewaylink.AnswerRequest(conn, err)
 		s.monitor.recordRejection("G2", conn.GetRemoteAddress().String(), err)
 		return
 	}
@@ -118,8 +78,13 @@ func (s *linkServer) serveLink(conn *transport.Conn, onAuthenticated func()) {
 	defer supervisor.Wait()
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	supervisor.Go(func() { s.superviseLink(ctx, link, identity, request.MemberListVersion) })
-	s.receivePackets(link, identity.Member)
+	supervisor.Go(func() {
+		defer cancel()
+		for s.checkGateway(identity) == nil && retry.SleepFor(ctx, gatewayCheckInterval) {
+			continue
+		}
+	})
+	s.path.serveLink(ctx, s, conn, identity.Member, request.MemberListVersion)
 }
 
 // checkGateway lets an embedded gateway's link outlast its channel certificate, so that a rotation needs no handshake. A link carries no authority.
@@ -137,70 +102,23 @@ func (s *linkServer) checkGateway(identity *membership.Identity) error {
 	return nil
 }
 
-// superviseLink sends the steps of the member list that follow version (R7), and closes the link once the gateway is not admitted.
-func (s *linkServer) superviseLink(ctx context.Context, link channel.Sink, identity *membership.Identity, version uint64) {
-	defer link.Close()
-	for isRunning := true; isRunning; isRunning = retry.SleepFor(ctx, frontend.TickInterval) {
-		for steps := s.node.GetServingState().MemberListSteps; version < uint64(len(steps)); version++ {
-			link.QueuePacket(channel.Packet{Kind: channel.MemberListPacket, Body: wire.Encode(steps[version])})
-			link.Flush()
-		}
-		if s.checkGateway(identity) != nil {
-			return
-		}
-	}
-}
-
-func (s *linkServer) receivePackets(conn *gatewaynet.PacketConn, company int) {
-	link, effects := s.terminator.AddLink(conn, company), &frontend.Effects{}
-	// The reader has had a backlog from busyTime to returnTime.
-	var busyTime, returnTime time.Time
-	_ = conn.ReceiveBatches(func(batch []channel.Packet) error { // The gateway reports the cause of the end.
-		inlineDuration := maxInlineDuration
-		if effects.Now = time.Now(); s.driver.isSaturated(effects.Now) {
-			inlineDuration = saturatedInlineDuration
-		}
-		if effects.Now.Sub(returnTime) > maxPipelineGap {
-			busyTime = effects.Now
-		}
-		for index, packet := range batch {
-			if index > 0 {
-				effects.Now = time.Now()
-			}
-			effects.IsBusy = effects.Now.Sub(busyTime) > inlineDuration
-			link.HandlePacket(packet, effects)
-		}
-		effects.Flush(nil)
-		returnTime = time.Now()
-		return nil
-	})
-	effects.Now = time.Now()
-	link.Close(effects)
-	effects.Flush(nil)
-}
-
-func (s *linkServer) StartHandshake(route *terminator.Route) channel.Pipe {
+// startHandshake runs the server's side of a channel's handshake on a link of company. It calls end once, with nil
+// after
+// a failure.
+func (s *linkServer) startHandshake(company int, send func([]byte), end func(channel.Exporter)) channel.Pipe {
 	// The limiter takes turns among addresses, and here the companies must take turns.
-	source := &net.TCPAddr{IP: net.IPv4(0, 0, 0, byte(route.Link.Company))}
-	pipe := gatewaynet.NewPipe(s.ctx, terminator.SessionTimeout, source, route.SendHandshake)
+	source := &net.TCPAddr{IP: net.IPv4(0, 0, 0, byte(company))}
+	pipe := gatewaynet.NewPipe(s.ctx, responder.HandshakeTimeout, source, send)
 	s.handshakes.Go(func() {
 		defer pipe.Abort()
-		var exporter channel.Exporter
-		if conn, err := transport.Accept(pipe.Context, pipe, s.tlsConfig, s.limiter, transport.Options{}); err != nil {
+		conn, err := transport.Accept(pipe.Context, pipe, s.tlsConfig, s.limiter, transport.Options{})
+		if err != nil {
 			s.monitor.recordFailedHandshake(err)
-		} else {
-			exporter = conn.GetExporterValue()
-			s.monitor.handshakeCount.Add(1)
+			end(nil)
+			return
 		}
-		effects := &frontend.Effects{Now: time.Now()}
-		route.EndHandshake(exporter, effects)
-		effects.Flush(nil)
+		s.monitor.handshakeCount.Add(1)
+		end(conn.GetExporterValue())
 	})
 	return pipe
-}
-
-func (s *linkServer) AcceptChannel(accepted *terminator.Channel, exporter channel.Exporter) terminator.Connection {
-	client := &clientConn{replica: s.replica, server: s, channel: accepted}
-	client.Connection = s.frontend.Accept(accepted, exporter, client)
-	return client.Connection
 }

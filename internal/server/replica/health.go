@@ -23,7 +23,7 @@ func (r *replica) checkServing(now time.Time) error {
 	if r.isLeaving.Load() {
 		return errLeaving
 	}
-	return r.frontend.CheckServing(r.node.GetServingState(), now)
+	return r.credentials.Load().CheckServing(r.node.GetServingState(), now)
 }
 
 // checkLiveness passes during a start or a recovery, which a restart would only prolong.

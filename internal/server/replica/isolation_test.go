@@ -39,7 +39,8 @@ func TestIncompleteMessagesOfOneIdentityHoldBoundedMemory(t *testing.T) {
 		sender.requirePong()
 		require.NoError(t, sender.conn.SendIncompleteMessage(messageBytes/channel.MaxFragmentBytes))
 	}
-	require.Eventually(t, func() bool { return len(f.frontend.ListConnections()) == 1+maxBytes/messageBytes }, testTimeout, pollInterval)
+	require.Eventually(t, func() bool { return len(f.path.listAnnouncers()) == 1+maxBytes/messageBytes }, testTimeout,
+		pollInterval)
 	other.requirePong()
 }
 
@@ -48,7 +49,7 @@ func TestConnectionsAreReadWhileEveryWorkerIsBlocked(t *testing.T) {
 	f := startFixture(t, 20_000)
 	other := f.dialBoundClient()
 	var blockers []*testClient
-	for range cap(f.driver.starts) {
+	for range cap(f.workers.starts) {
 		blockers = append(blockers, f.dialBoundClient())
 	}
 	started, released := make(chan struct{}), make(chan struct{})

@@ -60,10 +60,10 @@ func (r *replica) applyEffects(effects *node.Effects) {
 	if !r.watches.SubmitChanges(effects.Changes) {
 		r.monitor.incrementCounter("client.dropped_hints")
 	}
-	r.driver.submitOutcomes(effects.SignedBlocks, effects.RefusedRequests)
+	r.submitOutcomes(effects.SignedBlocks, effects.RefusedRequests)
 	if effects.HasReadStateChanged {
 		r.followMembers()
-		r.frontend.HandleReadStateChange(time.Now())
+		r.path.handleReadStateChange()
 	}
 	r.links.sendMessages(effects.Messages)
 

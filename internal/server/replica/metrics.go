@@ -70,8 +70,8 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if !c.isRunning.Load() {
 		return
 	}
-	sink.addMetric(prometheus.CounterValue, "reads_total", "Reads evaluated.", float64(c.frontend.Counters.ReadCount.Load()), nil)
-	sink.addMetric(prometheus.CounterValue, "writes_total", "Writes received.", float64(c.frontend.Counters.WriteCount.Load()), nil)
+	sink.addMetric(prometheus.CounterValue, "reads_total", "Reads evaluated.", float64(c.counters.ReadCount.Load()), nil)
+	sink.addMetric(prometheus.CounterValue, "writes_total", "Writes received.", float64(c.counters.WriteCount.Load()), nil)
 	sink.addMetric(prometheus.CounterValue, "audit_unexported_bytes_total", "Read records deleted before their export.",
 		float64(c.countAuditLossBytes()), nil)
 	c.collectQuota(sink)

@@ -3,7 +3,7 @@
 //
 // One goroutine, the node loop, feeds events to the node and hands its effects to workers: the WAL
 // writer, the job lanes, the reply sender and the callers of the issuer. Reads never enter the
-// loop. Package frontend answers them, on their connection's goroutine or on a worker.
+// loop. The clientPath answers them, on its link's goroutine or on a worker.
 package replica
 
 import (
@@ -20,8 +20,8 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/core/frontend"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -76,8 +76,11 @@ type replica struct {
 	credentials          atomic.Pointer[channelCredentials]
 	mustRenew            wakeup
 	links                *peerLinks
-	frontend             *frontend.Server
-	driver               *frontendDriver
+	path                 clientPath
+	counters             *service.Counters
+	workers              *workerPool
+	outcomes             chan writeOutcomes
+	gatewayLinks         *linkServer
 	fileLimit            int
 	gatewayDialAddresses map[string]string
 	watches              *watching.Tracker
@@ -212,7 +215,6 @@ func (r *replica) runOneNode(ctx context.Context, settings *config.Replica, depe
 		}
 		r.credentials.Store(credentials)
 	}
-	r.openFrontend()
 	return r.listenAndServe(ctx, settings, disk)
 }
 
@@ -229,6 +231,9 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 		return fmt.Errorf("peer_listen_address: %w", err)
 	}
 	defer peerListener.Close()
+	if err := r.openClientPath(); err != nil {
+		return err
+	}
 	reload.ReportStarted(ctx)
 	r.monitor.logLimited(slog.LevelInfo, "replica is listening", "company", settings.Company,
 		"client_address", clientListener.Addr().String(), "peer_address", peerListener.Addr().String())
@@ -284,10 +289,10 @@ func (r *replica) serveNetwork(ctx context.Context, clientListener, peerListener
 	defer workers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	r.gatewayLinks = r.newLinkServer(ctx, transport.NewHandshakeLimiter(getCoreCount()/2))
 	workers.Go(func() { r.links.run(ctx) })
 	workers.Go(func() { r.servePeers(ctx, peerListener) })
 	workers.Go(func() { r.serveClients(ctx, clientListener) })
-	workers.Go(func() { r.driver.run(ctx) })
-	workers.Go(func() { r.sendHints(ctx) })
+	workers.Go(func() { r.runClientPath(ctx) })
 	return r.runNodeLoop(ctx)
 }

@@ -22,7 +22,7 @@ var errLeaving = fmt.Errorf("%w: it is shutting down", node.ErrNotServing)
 func (r *replica) handOver(ctx context.Context) {
 	startTime := time.Now()
 	r.isLeaving.Store(true)
-	r.frontend.StartLeaving()
+	r.path.StartLeaving()
 	r.inbox.pushLocal(node.ShutdownStarted{})
 	ctx, cancel := context.WithTimeout(ctx, handOverTimeout)
 	defer cancel()
@@ -36,7 +36,7 @@ func (r *replica) handOver(ctx context.Context) {
 			outcome = "no_quorum"
 			break
 		}
-		if status.Primary != r.self && !r.frontend.HasWaitingWrites() {
+		if status.Primary != r.self && !r.path.HasWaitingWrites() {
 			outcome = "complete"
 			break
 		}

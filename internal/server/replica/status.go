@@ -62,7 +62,7 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 		StartTimeNs:           r.monitor.startTime.UnixNano(),
 		TlsHandshakeCount:     r.monitor.handshakeCount.Load(),
 		ClientConnectionCount: uint64(r.monitor.clientConnectionCount.Load()),
-		SessionCount:          uint64(r.frontend.Counters.SessionCount.Load()),
+		SessionCount:          uint64(r.counters.SessionCount.Load()),
 		MaxProtocolVersion:    rules.MaxProtocolVersion,
 		BuildVersion:          buildinfo.GetVersion(),
 		Counters:              r.listCounters(),
@@ -82,8 +82,9 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 
 // listCounters returns the monitor's and the front end's counters that are not zero, sorted by name.
 func (r *replica) listCounters() (counters []*wire.Counter) {
-	values, front := r.monitor.copyCounters(), &r.frontend.Counters
+	values, front := r.monitor.copyCounters(), r.counters
 	values["session.resumed"] = front.ResumedSessionCount.Load()
+	values["rejected.Q1"] = front.InvalidTagCount.Load()
 	channels := &r.monitor.channelCounters
 	values["channel.attachments"], values["rejected.G3"] = channels.AttachmentCount.Load(), channels.ForgedRecordCount.Load()
 	for _, name := range slices.Sorted(maps.Keys(values)) {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/frontend"
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
 )
 
 const (
@@ -19,12 +19,18 @@ const (
 	minSaturationTime     = 20 * time.Millisecond
 )
 
-// workerPool runs the front end's jobs.
+// workerPool runs the client path's jobs.
 type workerPool struct {
-	server *frontend.Server
 	// starts has space for one element per worker.
 	starts            chan struct{}
 	saturationEndTime atomic.Pointer[time.Time]
+}
+
+// jobWorker is one worker's state in the core.
+type jobWorker struct {
+	*scheduling.Worker
+	runNextJob func(now time.Time) bool
+	flush      func()
 }
 
 func newWorkerPool(workerCount int) *workerPool {
@@ -33,8 +39,8 @@ func newWorkerPool(workerCount int) *workerPool {
 
 func (p *workerPool) StartWorker() { p.starts <- struct{}{} }
 
-func (p *workerPool) runWorker(ctx context.Context) {
-	for worker := (&frontend.Worker{}); ; {
+func (p *workerPool) runWorker(ctx context.Context, worker jobWorker) {
+	for {
 		select {
 		case <-p.starts:
 			p.runJobs(ctx, worker)
@@ -56,18 +62,19 @@ func (p *workerPool) isSaturated(now time.Time) bool {
 	return endTime != nil && now.Before(*endTime)
 }
 
-func (p *workerPool) runJobs(ctx context.Context, worker *frontend.Worker) {
-	defer worker.Flush(nil)
+func (p *workerPool) runJobs(ctx context.Context, worker jobWorker) {
+	defer worker.flush()
 	clock := newThreadClock()
 	startTime := clock.wallTime
-	for now, flushTime := clock.wallTime, clock.wallTime; p.server.RunNextJob(worker, now) && ctx.Err() == nil; {
-		if now = time.Now(); now.Sub(worker.Now) > minPreemptedDuration {
+	for now, flushTime := clock.wallTime, clock.wallTime; worker.runNextJob(now) && ctx.Err() == nil; {
+		jobStartTime := now
+		if now = time.Now(); now.Sub(jobStartTime) > minPreemptedDuration {
 			worker.UnchargedTime = clock.takePreemptedTime()
 		}
 		if now.Sub(flushTime) < workerFlushInterval {
 			continue
 		}
-		worker.Flush(nil)
+		worker.flush()
 		p.recordBusyWorker(now.Sub(startTime), now)
 		clock = newThreadClock()
 		worker.UnchargedTime += clock.wallTime.Sub(now)

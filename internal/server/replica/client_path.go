@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
+	"github.com/rivenmoor/heptad/internal/base/retry"
+	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/core/watching"
+	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const (
+	// maxChannelCount bounds the channels that have a session.
+	maxChannelCount = 256 << 10
+	// maxOutcomeBatches bounds the outcomes that wait for the reply goroutine.
+	maxOutcomeBatches = 4096
+
+	// An announcement takes announcementStep per channel, and at most maxAnnouncementTime or an eighth
+	// of the rotation interval.
+	announcementStep    = time.Millisecond
+	maxAnnouncementTime = 2 * time.Second
+)
+
+// clientPath is the request path that buildinfo.UsesExchange selects. Package responder documents the exported methods.
+type clientPath interface {
+	// run runs the path's goroutines until ctx ends.
+	run(ctx context.Context)
+	// serveLink takes the connection of an admitted gateway, and returns when that has ended. It closes the connection
+	// when ctx ends.
+	serveLink(ctx context.Context, server *linkServer, conn *transport.Conn, company int, memberListVersion uint64)
+	handleReadStateChange()
+	// handleOutcomes takes batches of the node loop's, oldest first.
+	handleOutcomes(batches []writeOutcomes)
+	runHintRound() (hasDelayedHints bool)
+	listAnnouncers() []bindingAnnouncer
+
+	StartLeaving()
+	HasWaitingWrites() bool
+	ChargeRequest(identity *membership.Identity, cost int, now time.Time) error
+}
+
+// bindingAnnouncer binds one channel with keys that the replica is about to use (K4).
+type bindingAnnouncer func(credentials *service.Credentials, key *node.SigningKey, now time.Time)
+
+// writeOutcomes is what one round of the node loop decided about requests.
+type writeOutcomes struct {
+	blocks  []*node.SignedBlock
+	refused []*operation.Request
+}
+
+// openClientPath requires the node.
+func (r *replica) openClientPath() error {
+	r.outcomes = make(chan writeOutcomes, maxOutcomeBatches)
+	r.watches = watching.NewTracker(r.node, r.hasPendingHints.signal)
+	if buildinfo.UsesExchange {
+		return r.openResponder()
+	}
+	r.openFrontend()
+	return nil
+}
+
+// runClientPath returns when ctx has ended.
+func (r *replica) runClientPath(ctx context.Context) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { r.sendOutcomes(ctx) })
+	workers.Go(func() { r.sendHints(ctx) })
+	r.path.run(ctx)
+}
+
+// pathDriver has the methods that the cores of both paths call.
+type pathDriver struct {
+	*replica
+	*workerPool
+}
+
+func (d pathDriver) GetCredentials() *service.Credentials { return &d.credentials.Load().Credentials }
+
+func (d pathDriver) SubmitRequest(event node.RequestReceived) bool { return d.inbox.pushRequest(event) }
+
+func (d pathDriver) RecordReads(reads *audit.ReadBuffer) { d.audit.RecordReads(reads) }
+
+func (d pathDriver) RecordRefusal(reason wire.RefusalReason, cause error) {
+	d.monitor.recordRefusal(reason, cause)
+}
+
+// callPeriodically calls function once per interval until ctx ends.
+func callPeriodically(ctx context.Context, interval time.Duration, function func(now time.Time)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			function(time.Now())
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// submitOutcomes runs on the node loop and never blocks. The clients of dropped outcomes continue with a
+// new attempt (W4).
+func (r *replica) submitOutcomes(blocks []*node.SignedBlock, refused []*operation.Request) {
+	if len(blocks) == 0 && len(refused) == 0 {
+		return
+	}
+	select {
+	case r.outcomes <- writeOutcomes{blocks: blocks, refused: refused}:
+	default:
+		r.monitor.incrementCounter("client.dropped_outcomes")
+	}
+}
+
+func (r *replica) sendOutcomes(ctx context.Context) {
+	for {
+		select {
+		case first := <-r.outcomes:
+			batches := []writeOutcomes{first}
+			for range len(r.outcomes) { // Under load, one write per connection covers many blocks.
+				batches = append(batches, <-r.outcomes)
+			}
+			r.path.handleOutcomes(batches)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sendHints runs the tracker's rounds (R6).
+func (r *replica) sendHints(ctx context.Context) {
+	for hasDelayedHints := false; ; {
+		if !hasDelayedHints {
+			select {
+			case <-r.hasPendingHints:
+			case <-ctx.Done():
+				return
+			}
+		}
+		hasDelayedHints = r.path.runHintRound()
+		if !retry.SleepFor(ctx, watching.RoundInterval) {
+			return
+		}
+	}
+}
+
+// announceBinding binds the hosts' channels, one after another, with keys that the replica is about
+// to use. Otherwise all would sign and verify at the moment of the change, with requests waiting. Nil
+// stands for the current credentials or key. It returns early once the change is urgent, and the
+// remaining channels are bound at their next use.
+func (r *replica) announceBinding(ctx context.Context, credentials *channelCredentials, key *node.SigningKey) {
+	// The second of two announcements must include the result of the first.
+	r.announcementMutex.Lock()
+	defer r.announcementMutex.Unlock()
+	announcers, startTime := r.path.listAnnouncers(), time.Now()
+	rotationInterval := time.Duration(r.genesis.Message.Parameters.RotationIntervalNs)
+	duration := min(time.Duration(len(announcers))*announcementStep, maxAnnouncementTime, rotationInterval/8)
+	for index, announce := range announcers {
+		serving, current, now := r.node.GetServingState(), r.credentials.Load(), time.Now()
+		hasLostKey := len(serving.Epoch.GetMemberKeys(r.self).StandbyKey) == 0 // M6.
+		if hasLostKey || current.CheckServing(serving, now) != nil {
+			return
+		}
+		announce(&cmp.Or(credentials, current).Credentials, cmp.Or(key, serving.ActiveKey), now)
+		dueTime := startTime.Add(duration * time.Duration(index+1) / time.Duration(len(announcers)))
+		if !retry.SleepFor(ctx, time.Until(dueTime)) {
+			return
+		}
+	}
+}
