@@ -118,6 +118,7 @@ func (s *Session) sendCommand(ctx context.Context, company string, command *wire
 	if err != nil {
 		return Approval{}, fmt.Errorf("%s: %w", company, err)
 	}
+	result.IsUnchanged = len(recorded.Operations) == 1 && recorded.Operations[0].IsUnchanged
 	return Approval{WriteResult: result, IsDecided: recorded.Code == wire.Code_CODE_OK}, convertCode(recorded.Code, company)
 }
 

@@ -44,6 +44,8 @@ type Proposal struct {
 	ID          string   `json:"id"`
 	Description string   `json:"description"`
 	Approvers   []string `json:"approvers"`
+	// AffectedCompanies are those that the change would suspend, remove, replace or change.
+	AffectedCompanies []string `json:"affected_companies,omitempty"`
 	// RequiredApprovalCount is q, or f+1 for a suspension or its lift.
 	RequiredApprovalCount int           `json:"required_approval_count"`
 	Change                ClusterChange `json:"-"`
@@ -83,7 +85,10 @@ func (s *Session) GetGovernance(ctx context.Context) (Governance, error) {
 		index := findProposal(governance.Proposals, change.GetID())
 		if index < 0 {
 			index = len(governance.Proposals)
-			governance.Proposals = append(governance.Proposals, Proposal{ID: change.GetID(), Description: change.String(), RequiredApprovalCount: requiredCount, Change: change})
+			governance.Proposals = append(governance.Proposals, Proposal{
+				ID: change.GetID(), Description: change.String(), RequiredApprovalCount: requiredCount, Change: change,
+				AffectedCompanies: members.ListAffectedCompanies(approval),
+			})
 		}
 		governance.Proposals[index].Approvers = append(governance.Proposals[index].Approvers, members.Members[approval.Approver].Name)
 	}

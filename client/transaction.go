@@ -42,7 +42,7 @@ type WriteResult struct {
 	Versions []uint64
 	// BaseVersion is as in KeyMetadata, at this write, if its last operation is a put.
 	BaseVersion uint64
-	// IsUnchanged reports that the only operation, a delete, undelete, destroy or purge, changed nothing.
+	// IsUnchanged reports that the only operation, a delete, undelete, destroy, purge or lift, changed nothing.
 	IsUnchanged bool
 	// FailedOperationIndex is the operation for which a transaction was rejected.
 	FailedOperationIndex int

@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: "A key of {{ $labels.member }} signed conflicting proposals. Treat its host as taken over."
           runbook: docs/operations/alerts.md#heptadequivocation
+      - alert: HeptadProposalAgainstCompany
+        expr: heptad_replica_proposals_against_company > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Other companies propose to suspend, remove or change yours. `heptad status` shows the proposal."
+          runbook: docs/operations/alerts.md#heptadproposalagainstcompany
       - alert: HeptadMemberLying
         # increase() misses what an agent counted before its first scrape, which the second term covers.
         expr: |

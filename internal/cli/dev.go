@@ -5,14 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/config"
 )
@@ -20,6 +23,8 @@ import (
 const (
 	readyFileName   = "ready"
 	firstSecretName = "/default/first-secret"
+	// executableCopyName is the target of DIR/bin/heptad under `go run`.
+	executableCopyName = "heptad-copy"
 
 	devStartTimeout = 2 * time.Minute
 	// laggingReplicaTimeout bounds the wait for replicas beyond the quorum; a suspended one never serves.
@@ -101,7 +106,8 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) (err erro
 	readyPath := filepath.Join(cluster.Directory, readyFileName)
 	defer func() { err = errors.Join(err, removeIfExists(readyPath), cluster.Close()) }()
 	// A `dev` that was killed has left its ready file behind.
-	if err := errors.Join(removeIfExists(readyPath), linkExecutable(cluster)); err != nil {
+	executablePath := cluster.Companies[0].Replica.Command[0]
+	if err := errors.Join(removeIfExists(readyPath), linkExecutable(cluster.Directory, executablePath)); err != nil {
 		return err
 	}
 
@@ -126,22 +132,46 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) (err erro
 }
 
 // linkExecutable creates DIR/bin/heptad, so that the printed commands work under `go run` too.
-func linkExecutable(cluster *devcluster.Cluster) error {
-	linkPath := filepath.Join(cluster.Directory, "bin", "heptad")
-	executablePath := cluster.Companies[0].Replica.Command[0]
+func linkExecutable(directory, executablePath string) error {
+	linkPath := filepath.Join(directory, "bin", "heptad")
+	if err := os.MkdirAll(filepath.Dir(linkPath), config.PrivateDirectoryMode); err != nil {
+		return err
+	}
+	// The go command deletes its temporary directory at the exit, and trims its cache. Both have this name.
+	if strings.Contains(executablePath, string(filepath.Separator)+"go-build") {
+		if err := copyExecutable(executablePath, filepath.Dir(linkPath)); err != nil {
+			return err
+		}
+		executablePath = executableCopyName
+	}
 	if _, err := os.Readlink(linkPath); err == nil && executablePath != linkPath {
 		if err := os.Remove(linkPath); err != nil {
 			return err
 		}
-	}
-	if err := os.MkdirAll(filepath.Dir(linkPath), config.PrivateDirectoryMode); err != nil {
-		return err
 	}
 	// A regular file at this path is the user's own binary, and stays.
 	if err := os.Symlink(executablePath, linkPath); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
+}
+
+// copyExecutable replaces the file executableCopyName in directory, which may be running.
+func copyExecutable(sourcePath, directory string) error {
+	source, err := os.Open(sourcePath)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	root, err := os.OpenRoot(directory)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return atomicfile.ReplaceFile(root, executableCopyName, func(replacement *os.File) error {
+		_, err := io.Copy(replacement, source)
+		return errors.Join(err, replacement.Chmod(config.PrivateDirectoryMode))
+	})
 }
 
 // startDevCluster starts the processes, then saves and reads back the first secret.

@@ -11,23 +11,27 @@ import (
 func newMemberCommand() *cobra.Command {
 	return newGroupCommand("member", "Change the member list, rotate and revoke signing keys, and suspend members", append(newMemberListCommands(),
 		newRotateCommand(), newRevokeKeyCommand(), newSafeToStopCommand(),
-		newApprovalCommand((*client.Session).SuspendMember, "Suspended %s by its own decision", "Suspended %s by decision of f+1 companies", &cobra.Command{
-			Use:   "suspend COMPANY",
-			Short: "Lock a member out, or approve that",
-			Long: `Lock a member out: it has no signing keys and counts as one of the f tolerated faults.
+		newApprovalCommand((*client.Session).SuspendMember, "Suspended %s by its own decision",
+			"Suspended %s by decision of f+1 companies", "Withdrew the approval to lift the suspension of %s",
+			"Nothing changed: f+1 companies have already suspended %s", &cobra.Command{
+				Use:   "suspend COMPANY",
+				Short: "Lock a member out, or approve that",
+				Long: `Lock a member out: it has no signing keys and counts as one of the f tolerated faults.
 
 This takes effect at once for your own company, and otherwise when f+1 companies have run it.
 At most f members can be suspended.`,
-			Example: "  heptad member suspend org3",
-		}),
-		newApprovalCommand((*client.Session).LiftSuspension, "Lifted any suspension of %s by itself", "Lifted any suspension of %s by f+1 companies", &cobra.Command{
-			Use:   "lift COMPANY",
-			Short: "Lift a suspension, or approve that",
-			Long: `Lift a suspension. The member then installs fresh signing keys and votes again.
+				Example: "  heptad member suspend org3",
+			}),
+		newApprovalCommand((*client.Session).LiftSuspension, "Lifted any suspension of %s by itself",
+			"Lifted the suspension of %s by decision of f+1 companies", "Withdrew the approval to suspend %s",
+			"Nothing changed: %s has no suspension by f+1 companies, and you have proposed none", &cobra.Command{
+				Use:   "lift COMPANY",
+				Short: "Lift a suspension, or approve that",
+				Long: `Lift a suspension. The member then installs fresh signing keys and votes again.
 
 A company lifts the suspension that it imposed on itself. One by f+1 companies needs f+1 to lift it.`,
-			Example: "  heptad member lift org3",
-		}))...)
+				Example: "  heptad member lift org3",
+			}))...)
 }
 
 func newRotateCommand() *cobra.Command {
@@ -72,11 +76,16 @@ this command revokes in turn. Use "heptad member suspend" to lock a member out.`
 type approvalRecord struct {
 	writeRecord
 	IsDecided bool `json:"is_decided"`
+	// IsWithdrawal reports that the command has only withdrawn the company's approval of the opposite.
+	IsWithdrawal bool `json:"is_withdrawal,omitempty"`
 }
 
 // newApprovalCommand returns a command that saves this company's approval of a decision. An
 // owner's decision and that of f+1 companies are independent (M9), so the output says which it was.
-func newApprovalCommand(approve func(*client.Session, context.Context, string) (client.Approval, error), ownEffectFormat, jointEffectFormat string, command *cobra.Command) *cobra.Command {
+func newApprovalCommand(
+	approve func(*client.Session, context.Context, string) (client.Approval, error),
+	ownEffectFormat, jointEffectFormat, withdrawalFormat, unchangedFormat string, command *cobra.Command,
+) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
 	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
 		company := call.arguments[0]
@@ -91,8 +100,13 @@ func newApprovalCommand(approve func(*client.Session, context.Context, string) (
 				session.GetCompany(), command.CommandPath(), company)
 		}
 		effectFormat := jointEffectFormat
-		if company == session.GetCompany() {
+		switch {
+		case company == session.GetCompany():
 			effectFormat = ownEffectFormat
+		case approval.IsUnchanged:
+			effectFormat = unchangedFormat
+		case approval.Version == 0: // A decision counts its approvals.
+			record.IsWithdrawal, effectFormat = true, withdrawalFormat
 		}
 		return call.printResult(record, effectFormat+" (sequence %d)", company, record.Sequence)
 	})

@@ -24,6 +24,7 @@ backup COMPANY.`
 
 func newNamespaceCommand() *cobra.Command {
 	return newGroupCommand("namespace", "Create namespaces and control who can use them",
+		newListNamespacesCommand(),
 		newCreateNamespaceCommand(), newDeleteNamespaceCommand(), newShowNamespaceCommand(), newGrantCommand(),
 		newAccessCommand(applyTotalTimeout((*client.Session).RevokeGrant), "Removed the grant of", &cobra.Command{
 			Use:     "revoke SCOPE GRANTEE",

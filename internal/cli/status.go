@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -22,8 +23,18 @@ type statusRecord struct {
 	ProtocolVersion uint32 `json:"protocol_version"`
 	// DueProtocolVersion is a later version that the replica of every member supports, or 0.
 	DueProtocolVersion uint32 `json:"due_protocol_version,omitempty"`
+	// Proposals await a decision.
+	Proposals []pendingProposalRecord `json:"proposals,omitempty"`
+	// ownCompany is the session's.
+	ownCompany string
 	// CheckError is why the members' answers could not be compared.
 	CheckError string `json:"check_error,omitempty"`
+}
+
+type pendingProposalRecord struct {
+	client.Proposal
+	// IsAgainstOwnCompany reports that the proposal affects the session's company, and lacks its approval.
+	IsAgainstOwnCompany bool `json:"is_against_own_company"`
 }
 
 type memberStatusRecord struct {
@@ -84,13 +95,18 @@ func countProgressingVoters(status client.ClusterStatus) (count int) {
 }
 
 func buildStatusRecord(ctx context.Context, session *client.Session, status client.ClusterStatus) statusRecord {
-	record := statusRecord{ClusterStatus: status}
+	record := statusRecord{ClusterStatus: status, ownCompany: session.GetCompany()}
 	if !status.HasQuorum {
 		record.CheckError = client.ErrNoQuorum.Error()
 	} else if err := session.CheckMembers(ctx); err != nil {
 		record.CheckError = err.Error()
 	} else if governance, err := session.GetGovernance(ctx); err == nil {
 		record.ProtocolVersion = governance.ProtocolVersion
+		for _, proposal := range governance.Proposals {
+			isAgainst := slices.Contains(proposal.AffectedCompanies, record.ownCompany) &&
+				!slices.Contains(proposal.Approvers, record.ownCompany)
+			record.Proposals = append(record.Proposals, pendingProposalRecord{proposal, isAgainst})
+		}
 		if supported := findCommonProtocolVersion(status.Members); supported > record.ProtocolVersion {
 			record.DueProtocolVersion = supported
 		}
@@ -160,6 +176,7 @@ func formatStatus(status statusRecord) string {
 				member.Company, proof.PublicKey, proof.Epoch, proof.View)
 		}
 	}
+	notes.WriteString(formatPendingProposals(status))
 	if status.DueProtocolVersion != 0 {
 		fmt.Fprintf(&notes, "\nThe cluster runs protocol version %d, and every replica supports %d. "+
 			"To switch, have %d companies run `heptad proposal protocol %[2]d`",
@@ -170,6 +187,20 @@ func formatStatus(status statusRecord) string {
 	}
 	_ = table.Flush() // A strings.Builder does not fail.
 	return strings.TrimSuffix(text.String()+notes.String(), "\n")
+}
+
+// formatPendingProposals starts each line with a line break.
+func formatPendingProposals(status statusRecord) string {
+	var text strings.Builder
+	for _, proposal := range status.Proposals {
+		label := "Pending proposal"
+		if proposal.IsAgainstOwnCompany {
+			label = "PROPOSAL AGAINST " + status.ownCompany
+		}
+		fmt.Fprintf(&text, "\n%s: %s, with %d of %d approvals (%s)", label, proposal.Description,
+			len(proposal.Approvers), proposal.RequiredApprovalCount, strings.Join(proposal.Approvers, ", "))
+	}
+	return text.String()
 }
 
 func describeState(member memberStatusRecord) string {

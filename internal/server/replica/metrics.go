@@ -79,6 +79,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
+	c.collectProposals(sink, status.Epoch.MemberList)
 	report := c.convertStatus(status, time.Now())
 	sink.addGauge("epoch", "The epoch that the replica has started.", float64(report.Epoch))
 	sink.addGauge("view", "The view that the replica has entered.", float64(report.View))

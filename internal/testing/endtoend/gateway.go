@@ -75,6 +75,15 @@ func SumGatewayMetric(gateway *devcluster.Process, name string) (sum float64, er
 	return sumMetric(page, "heptad_gateway_"+name)
 }
 
+// SumReplicaMetric returns the sum of all series of a replica's metric.
+func (c *Cluster) SumReplicaMetric(member int, name string) (sum float64, err error) {
+	page, err := fetchPage(c.Companies[member].Replica.Name, c.Companies[member].MetricsAddress, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	return sumMetric(page, name)
+}
+
 func sumMetric(page, name string) (sum float64, err error) {
 	for line := range strings.Lines(page) {
 		series, text, _ := strings.Cut(strings.TrimSpace(line), " ")

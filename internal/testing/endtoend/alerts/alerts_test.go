@@ -93,6 +93,13 @@ func TestDamagedStateWithoutQuorum(t *testing.T) {
 		"StateDamageFound", "StateNotRepaired", "ReplicaAlarm")
 }
 
+func TestProposedSuspension(t *testing.T) {
+	f := startFixture(t, endtoend.Options{})
+	f.startPrometheus()
+	f.RequireCommand(1, "member", "suspend", "org1")
+	f.waitForAlerts("ProposalAgainstCompany")
+}
+
 func TestFailedIssuer(t *testing.T) {
 	f := startFixture(t, endtoend.Options{RotationInterval: 5 * time.Minute})
 	f.startPrometheus()
