@@ -334,7 +334,8 @@ func (f *fixture) startGet(session *clientcore.Session) *request {
 
 func (f *fixture) startOperation(session *clientcore.Session, step *wire.Operation, isCommand bool) *request {
 	transaction := wire.Encode(&wire.Transaction{Operations: []*wire.Operation{step}})
-	owner := &request{write: &clientcore.Write{Transaction: transaction, Deadline: f.now.Add(time.Minute), IsCommand: isCommand}, startTime: f.now}
+	owner := &request{write: &clientcore.Write{}, startTime: f.now}
+	owner.write.Transaction, owner.write.Deadline, owner.write.IsCommand = transaction, f.now.Add(time.Minute), isCommand
 	f.setOwner(&owner.write.Operation, owner)
 	f.host.StartWrite(f.now, session, owner.write)
 	f.applyEffects()

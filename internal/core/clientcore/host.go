@@ -15,6 +15,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -77,7 +78,6 @@ type Effects struct {
 type Host struct {
 	config     Config
 	members    *membership.MemberList
-	source     *rand.ChaCha8
 	random     *rand.Rand
 	verifier   *signature.Verifier
 	statistics hostapi.Statistics
@@ -114,17 +114,24 @@ type Host struct {
 	companyLanes map[string]*lane
 	reads        readState
 	writeFrames  []*writeFrame
-	writeExpiry  writeExpiry
+	writes       writeframe.Ledger
 	callCount    int
 }
 
 // NewHost returns a Host that connects at its first request.
 func NewHost(config Config) *Host {
+	source := rand.NewChaCha8(config.Seed)
 	h := &Host{
-		config: config, source: rand.NewChaCha8(config.Seed), verifier: signature.NewVerifier(signatureCacheCapacity),
+		config: config, random: rand.New(source), verifier: signature.NewVerifier(signatureCacheCapacity),
 		subscribers: map[uint32]*Session{}, companyLanes: map[string]*lane{},
 	}
-	h.random = rand.New(h.source)
+	h.writes = writeframe.Ledger{
+		ClusterID: config.ClusterID, HostKey: config.HostKey, Random: source,
+		CompleteWrite: func(write *writeframe.Write, err error) { h.completeOperation(getOperation(write), err) },
+		RefuseSession: func(write *writeframe.Write) {
+			h.failWaitingOperations(&getOperation(write).session.flows[companyWrites], hostapi.ErrNotAdmitted)
+		},
+	}
 	h.selectors[smallReads].MinTimeout, h.selectors[bulkReads].MinTimeout = minTimeout, minTimeout*quorum.BulkTimeoutFactor
 	for kind := range companyWrites {
 		h.lanes = append(h.lanes, newLane(kind))
@@ -154,7 +161,7 @@ func (h *Host) GetMemberCounters() []hostapi.MemberCounters {
 func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 	h.now = now
 	h.advanceReadFrames()
-	h.expireWrites()
+	h.writes.ExpireWrites(now)
 	h.advanceWriteFrames()
 	hasDemand := h.HasDemand()
 	for _, current := range h.lanes {
@@ -190,8 +197,8 @@ func (h *Host) HasSubscriptions() bool { return len(h.subscribers) > 0 }
 func (h *Host) HasCompletions() bool { return len(h.effects.Completed) > 0 }
 
 func (h *Host) scheduleFrameTimers() {
-	if len(h.writeExpiry.writes) > 0 {
-		h.scheduleDeadline(h.writeExpiry.nextTime)
+	if expiryTime, hasSentWrites := h.writes.GetExpiryTime(); hasSentWrites {
+		h.scheduleDeadline(expiryTime)
 	}
 	for _, frame := range h.reads.frames {
 		h.scheduleDeadline(frame.deadline)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/fairqueue"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -52,15 +53,9 @@ var sessionShare = fairqueue.Share{Quantum: 4 << 10, MaxDebt: 64 << 10}
 
 const operationOverheadBytes = 1 << 10
 
-// Owner is the caller of an operation.
-type Owner interface {
-	// IsAbandoned reports that the caller is about to cancel the operation, so it must not be sent.
-	IsAbandoned() bool
-}
-
 // Operation is the part that reads, writes and calls share.
 type Operation struct {
-	Owner Owner
+	Owner hostapi.Owner
 	// CallerDeadline, if not zero, is when the owner will cancel the operation.
 	CallerDeadline time.Time
 	// Err is set at the completion of an operation that has no result.
@@ -80,6 +75,9 @@ type Operation struct {
 	// deferredBytes is its part of lane.deferredBytes.
 	deferredBytes int32
 }
+
+// GetOwner returns Owner.
+func (o *Operation) GetOwner() hostapi.Owner { return o.Owner }
 
 // IsDone reports that the operation has completed or was canceled.
 func (o *Operation) IsDone() bool { return o.isDone }
@@ -164,8 +162,8 @@ func (h *Host) Cancel(o *Operation) {
 	default:
 		o.leaveQueue()
 		o.lane.outstandingCount--
-		if o.write != nil && o.write.WasSent() {
-			h.writeExpiry.removeWrite(o.write)
+		if o.write != nil {
+			h.writes.EndWrite(&o.write.Write)
 		}
 	}
 	o.isDone = true

@@ -64,9 +64,9 @@ func (h *Host) adoptMembers(members *membership.MemberList) {
 // describeUnconfirmedList explains a failure of a client whose trust file is too old, or returns "".
 func (h *Host) describeUnconfirmedList() string {
 	for member := range h.connected.All() {
-		if stated := h.links[member].conn.statement.Members; stated != nil && stated.Version > h.members.Version {
-			return fmt.Sprintf("%s states member list version %d, but fewer than %d members of the trusted version %d confirm it: obtain a current trust file",
-				h.members.Members[member].Name, stated.Version, h.members.GetConfirmationSize(), h.members.Version)
+		stated := h.links[member].conn.statement.Members
+		if description := quorum.DescribeUnconfirmedList(h.members, member, stated); description != "" {
+			return description
 		}
 	}
 	return ""

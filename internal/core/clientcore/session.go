@@ -8,26 +8,19 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // credential is one certificate of a session. Its address identifies it.
 type credential struct {
-	membership.Credential
-	notAfter time.Time
-	// endorsement and delegation are signed at their first use.
+	writeframe.Signer
+	// endorsement is signed at its first use.
 	endorsement []byte
-	delegation  operation.Delegation
-	// isInLog is set once a write that carried the chain has been recorded (W1).
-	isInLog bool
-	// isRefused lasts from a write that q replicas did not admit until one is recorded. Its writes travel
-	// alone meanwhile, because each would make the replicas refuse a whole frame.
-	isRefused bool
 	// refusing have refused its latest proof, on any connection.
 	refusing quorum.MemberSet
 }
@@ -84,13 +77,13 @@ func (h *Host) NewSession(initial membership.Credential) *Session {
 
 // setCredential leaves the verdict on a malformed chain to the replicas.
 func (s *Session) setCredential(replacement membership.Credential) (trustDomain string, role pki.Role) {
-	s.credential, s.proved, s.open = &credential{Credential: replacement}, 0, 0
+	s.credential, s.proved, s.open = &credential{Signer: writeframe.Signer{Credential: replacement}}, 0, 0
 	chain, err := pki.ParseChain(replacement.Chain)
 	if err != nil {
 		return trustDomain, role
 	}
 	identity := chain.GetUnverifiedIdentity()
-	s.credential.notAfter = identity.NotAfter
+	s.credential.NotAfter = identity.NotAfter
 	return chain.TrustDomain, identity.Role
 }
 
@@ -157,7 +150,7 @@ func (h *Host) completeSentOperations(isClosed func(*Operation) bool) {
 	}
 	for _, frame := range h.writeFrames {
 		for _, write := range frame.writes {
-			sent = append(sent, &write.Operation)
+			sent = append(sent, getOperation(write))
 		}
 	}
 	for _, o := range sent {
@@ -177,7 +170,7 @@ func (s *Session) getLink(member int) *sessionLink {
 // isLikelyRefused reports a certificate that has expired by the host's clock, or that a correct member has refused. A
 // replica closes a connection after a few refused proofs without an accepted one, so such proofs must not pile up.
 func (h *Host) isLikelyRefused(session *Session) bool {
-	return h.now.After(session.credential.notAfter) || session.credential.refusing.GetCount() > h.members.GetFaultCount()
+	return h.now.After(session.credential.NotAfter) || session.credential.refusing.GetCount() > h.members.GetFaultCount()
 }
 
 // recordUse lets session prove the next connection, unless the previous choice is more likely to be accepted.

@@ -1,19 +1,15 @@
 package clientcore
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	// writeOverheadBytes covers the fields of a framed write apart from its transaction and chain.
-	writeOverheadBytes = 192
 	// A frame without a receipt is signed again after minAttemptInterval, which doubles up to maxAttemptInterval.
 	// Once a member has executed it, the others have only minAttemptInterval.
 	minAttemptInterval = time.Second
@@ -32,56 +28,21 @@ const (
 	retainedAttemptCount = 3
 )
 
-var errPastDeadline = errors.New("the request's deadline has passed")
-
 // Write is one transaction or membership command, over all its attempts.
 type Write struct {
 	Operation
-	// Exactly one of these is set.
-	Transaction, MembershipCommand []byte
-	// Deadline is the last log time at which the write may execute (W1). With a Lifetime it may be zero, and the
-	// first attempt moves it to at most that far ahead.
-	Deadline time.Time
-	Lifetime time.Duration
-	// OutcomeTimeout is how long after Deadline new attempts still ask for a recorded outcome (W4).
-	OutcomeTimeout time.Duration
-	// RewindSequence is wire.RequestBody.RewindSequence, which is the same in every attempt.
-	RewindSequence uint64
-	// IsCommand selects the lane that no load of other writes delays.
-	IsCommand bool
-	// OnFirstSend, if set, is called when WasSent becomes true. It must not call the Host.
-	OnFirstSend func()
-
-	// These are set at the completion, unless Err is. The result is recorded, and may be a rejection.
-	Outcome *quorum.WriteOutcome
-	// Index is that of the write in Outcome.Request.
-	Index  int
-	Result wire.Result
-
-	// id is random, which is all that W2 needs of a session ID and a request number.
-	id           [operation.SessionIDSize]byte
-	attemptCount uint32
-	// expiryIndex is in writeExpiry.writes.
-	expiryIndex int
-	// needsOwnFrame is set after a replica refused a frame because of this write.
-	needsOwnFrame bool
+	writeframe.Write
 }
 
-// WasSent reports that the write may have executed, or may until its deadline (W5).
-func (w *Write) WasSent() bool { return w.attemptCount > 0 }
+// GetSigner returns the current certificate of the write's session.
+func (w *Write) GetSigner() *writeframe.Signer { return &w.session.credential.Signer }
 
-// computeDeadline returns the deadline of an attempt at now.
-func (w *Write) computeDeadline(now time.Time) time.Time {
-	if limit := now.Add(w.Lifetime); w.Lifetime > 0 && !w.WasSent() && (w.Deadline.IsZero() || limit.Before(w.Deadline)) {
-		return limit
-	}
-	return w.Deadline
-}
+func getOperation(write *writeframe.Write) *Operation { return &write.GetHolder().(*Write).Operation }
 
 // writeFrame holds writes that are signed and ordered together.
 type writeFrame struct {
 	lane     *lane
-	writes   []*Write
+	writes   []*writeframe.Write
 	attempts []*writeAttempt // Oldest first.
 	// startTime is that of the oldest write.
 	startTime, sendTime time.Time
@@ -93,30 +54,26 @@ type writeFrame struct {
 
 // writeAttempt is one signed request.
 type writeAttempt struct {
-	frame       *writeFrame
-	sendTime    time.Time
-	writes      []*Write
-	credentials []*credential
-	message     wire.ClientMessage_Write
-	request     *operation.Request
-	collector   *quorum.Write
-	requests    []sentRequest
-	// pending and replied have the request. failed refused it for now, and the others for good.
-	pending, replied, failed, unknownSigner, refusing, notAdmitted quorum.MemberSet
-	delays                                                         queueDelays
+	writeframe.Attempt
+	frame     *writeFrame
+	sendTime  time.Time
+	message   wire.ClientMessage_Write
+	collector *quorum.Write
+	requests  []sentRequest
+	// pending and replied have the request. failed refused it for now.
+	pending, replied, failed quorum.MemberSet
+	delays                   queueDelays
 	// transitTime is sendTime or, if later, when too many members were last found to be still receiving the attempt.
 	transitTime time.Time
 	// executionDelay, unless it is zero, is the time from sendTime to the replies of more than f members.
 	executionDelay time.Duration
-	// blamed holds the indexes of the writes that refusals have named.
-	blamed []int
 }
 
 // StartWrite queues the write. A command is never refused.
 func (h *Host) StartWrite(now time.Time, session *Session, write *Write) {
 	h.now, write.write, write.isRefusable = now, write, !write.IsCommand
 	h.statistics.WriteCount++
-	_, _ = h.source.Read(write.id[:]) // It cannot fail.
+	h.writes.StartWrite(&write.Write, write)
 	target := session.writeLane
 	if write.IsCommand {
 		target = h.lanes[commands]
@@ -127,61 +84,26 @@ func (h *Host) StartWrite(now time.Time, session *Session, write *Write) {
 // sendWriteFrame takes the result of peekOperation.
 func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 	frame := &writeFrame{lane: source, startTime: h.now, sendTime: h.now, attemptInterval: minAttemptInterval}
-	byteCount, operationCount, isFull := writeOverheadBytes, 0, false
-	for next := first; next != nil && !isFull; next = h.peekOperation(source) {
-		write, current := next.write, next.session.credential
-		if byteCount += len(write.Transaction) + writeOverheadBytes; !current.isInLog {
-			byteCount += current.Chain.SizeVT()
+	var builder writeframe.Builder
+	for next := first; next != nil && builder.AddWrite(h.now, &next.write.Write); next = h.peekOperation(source) {
+		next.takeOperation(len(next.write.Transaction))
+		if next.startTime.Before(frame.startTime) {
+			frame.startTime = next.startTime
 		}
-		operationCount += operation.CountOperations(write.Transaction)
-		delegation, deadline := operation.Delegation{NotAfterNs: current.notAfter.UnixNano()}, write.computeDeadline(h.now)
-		isFull = write.IsCommand || write.needsOwnFrame || current.isRefused || !delegation.CanSign(deadline.UnixNano()) ||
-			byteCount > wire.MaxWriteFrameBytes || operationCount > wire.MaxOperationCount || len(frame.writes) == source.maxFrameLength
-		if isFull && len(frame.writes) > 0 {
+		if builder.IsFull() || len(builder.Writes) == source.maxFrameLength {
 			break
 		}
-		write.Deadline = deadline
-		next.takeOperation(len(write.Transaction))
-		if frame.writes = append(frame.writes, write); write.startTime.Before(frame.startTime) {
-			frame.startTime = write.startTime
-		}
 	}
+	frame.writes = builder.Writes
 	h.writeFrames = append(h.writeFrames, frame)
 	h.startAttempt(frame)
 }
 
-// startAttempt signs the frame's writes. A single one needs no delegation, so its session signs it.
 func (h *Host) startAttempt(frame *writeFrame) {
-	attempt := &writeAttempt{frame: frame, sendTime: h.now, transitTime: h.now, writes: frame.writes}
-	attempt.credentials = make([]*credential, len(frame.writes))
-	parts, bodies := make([]wire.RequestBody, len(frame.writes)), make([]*wire.RequestBody, len(frame.writes))
-	for index, write := range frame.writes {
-		current, body := write.session.credential, &parts[index]
-		body.SessionId, body.DeadlineNs, body.Attempt = write.id[:], write.Deadline.UnixNano(), write.attemptCount
-		body.Transaction, body.MembershipCommand, body.RewindSequence = write.Transaction, write.MembershipCommand, write.RewindSequence
-		if !current.isInLog {
-			body.SignerChain = current.Chain
-		}
-		if len(bodies) > 1 {
-			if current.delegation.Signature == nil {
-				current.delegation = operation.SignDelegation(h.config.ClusterID, current.Signer, h.config.HostKey.GetPublicKey(), current.notAfter)
-			}
-			current.delegation.ApplyTo(body)
-		}
-		if write.attemptCount++; write.attemptCount == 1 {
-			h.writeExpiry.addWrite(write)
-			if write.OnFirstSend != nil {
-				write.OnFirstSend()
-			}
-		}
-		bodies[index], attempt.credentials[index] = body, current
-	}
-	if len(bodies) > 1 {
-		attempt.request = operation.SignFrame(h.config.ClusterID, h.config.HostKey, bodies)
-	} else {
-		attempt.request = operation.SignRequest(h.config.ClusterID, attempt.credentials[0].Signer, bodies[0])
-	}
-	attempt.message.Write, attempt.collector = attempt.request.Encoded, quorum.NewWrite(h.config.ClusterID, h.members, h.verifier, attempt.request)
+	attempt := &writeAttempt{frame: frame, sendTime: h.now, transitTime: h.now}
+	attempt.Attempt = h.writes.SignAttempt(frame.writes)
+	attempt.message.Write = attempt.Request.Encoded
+	attempt.collector = quorum.NewWrite(h.config.ClusterID, h.members, h.verifier, attempt.Request)
 	recipients := h.getUsableMembers() &^ h.findMembersInTransit(frame.attempts)
 	frame.attempts = append(frame.attempts, attempt)
 	extraCount := 0
@@ -203,7 +125,8 @@ func (h *Host) sendAttempt(attempt *writeAttempt, recipients quorum.MemberSet) {
 	id := h.newRequestID(0, recipients.GetCount())
 	for member := range recipients.All() {
 		l := h.links[member]
-		h.openSession(l, attempt.writes[0].session) // A replica takes writes only on a connection with a session.
+		// A replica takes writes only on a connection with a session.
+		h.openSession(l, getOperation(attempt.Writes[0]).session)
 		attempt.requests = append(attempt.requests, h.sendRequest(l, &wire.ClientMessage{Body: &attempt.message}, id, attempt))
 	}
 }
@@ -256,83 +179,29 @@ func (a *writeAttempt) handleReply(h *Host, l *link, message *wire.ReplicaMessag
 		a.executionDelay = h.now.Sub(a.sendTime)
 	}
 	if isExecuted { // A member that did not know a signer was lagging.
-		a.failed |= a.unknownSigner &^ (a.pending | a.replied)
+		a.failed |= a.UnknownSigner &^ (a.pending | a.replied)
 	}
 	if a.failed != 0 && frame.resendTime.IsZero() && (isExecuted || !h.hasQuorum(a.pending|a.replied)) {
 		frame.resendTime = h.now.Add(h.selectors[smallReads].GetTimeout() + a.computeResendBackoff())
 	}
-	h.handleWriteRefusals(a)
+	if h.writes.ApplyRefusals(&a.Attempt, h.members) {
+		h.dissolveWriteFrame(frame)
+	}
 }
 
 func (a *writeAttempt) computeResendBackoff() time.Duration {
-	return time.Duration(len(a.requests)*len(a.request.Encoded)) * resendTimePerByte
+	return time.Duration(len(a.requests)*len(a.Request.Encoded)) * resendTimePerByte
 }
 
 // recordFailure takes a nil refusal for a connection that has ended.
 func (a *writeAttempt) recordFailure(member int, refusal *wire.Refusal) {
-	switch refusal.GetReason() {
-	case wire.RefusalReason_REFUSAL_REASON_UNKNOWN_SIGNER:
-		a.unknownSigner.Add(member)
-	case wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED:
-		if a.writes[0].session.handleLapse(member) != wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED {
-			a.failed.Add(member)
-			return
-		}
-		fallthrough
-	case wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED:
-		a.notAdmitted.Add(member)
-		a.refusing.Add(member)
-	case wire.RefusalReason_REFUSAL_REASON_INVALID, wire.RefusalReason_REFUSAL_REASON_PAST_DEADLINE, wire.RefusalReason_REFUSAL_REASON_DEADLINE_TOO_FAR:
-		a.refusing.Add(member)
-	default:
+	const notAdmitted = wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED
+	isLapse := refusal.GetReason() == wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED
+	if isLapse && getOperation(a.Writes[0]).session.handleLapse(member) == notAdmitted {
+		refusal = &wire.Refusal{Reason: notAdmitted, WriteIndex: refusal.WriteIndex}
+	}
+	if !a.RecordRefusal(member, refusal) {
 		a.failed.Add(member)
-		return
-	}
-	a.blamed = append(a.blamed, min(int(refusal.WriteIndex), len(a.writes)-1))
-}
-
-func (a *writeAttempt) hasOldCredentials() bool {
-	for index, write := range a.writes {
-		if current := write.session.credential; current != a.credentials[index] || !current.isInLog && a.request.Writes[index].Body.SignerChain == nil {
-			return true
-		}
-	}
-	return false
-}
-
-// canCertificateHelp reports that the write at index lacked its chain, or that the session has a newer one.
-func (a *writeAttempt) canCertificateHelp(index int) bool {
-	return a.request.Writes[index].Body.SignerChain == nil || a.credentials[index] != a.writes[index].session.credential
-}
-
-// handleWriteRefusals acts only on refusals by more than f members, so liars can neither fail nor repeat a write (W5).
-func (h *Host) handleWriteRefusals(a *writeAttempt) {
-	isNotAdmitted := h.hasQuorum(a.notAdmitted)
-	switch write, faultCount := a.writes[0], h.members.GetFaultCount(); {
-	case len(a.writes) > 1 && (a.unknownSigner|a.refusing).GetCount() > faultCount,
-		len(a.writes) == 1 && (isNotAdmitted || a.unknownSigner.GetCount() > faultCount) && a.canCertificateHelp(0):
-		h.dissolveWriteFrame(a.frame)
-	case isNotAdmitted:
-		h.refuseSigner(write)
-		h.dissolveWriteFrame(a.frame)
-	case h.hasQuorum(a.refusing):
-		h.completeOperation(&write.Operation, errors.New("a quorum of replicas refused the request"))
-		h.dissolveWriteFrame(a.frame)
-	}
-}
-
-// refuseSigner takes a write that was not admitted with its session's current certificate. It also fails the
-// writes that wait behind it, which would each take a frame of the window for the same verdict.
-func (h *Host) refuseSigner(write *Write) {
-	h.completeOperation(&write.Operation, ErrNotAdmitted)
-	write.session.credential.isRefused = true
-	h.failWaitingOperations(&write.session.flows[companyWrites], ErrNotAdmitted)
-}
-
-// isolateBlamedWrites has each write that a refusal named travel alone and with its chain, so that it holds up no other.
-func (a *writeAttempt) isolateBlamedWrites() {
-	for _, index := range a.blamed {
-		a.writes[index].needsOwnFrame, a.credentials[index].isInLog = true, false
 	}
 }
 
@@ -347,10 +216,10 @@ func (h *Host) dissolveWriteFrame(frame *writeFrame) {
 		h.forgetRequests(attempt.requests)
 	}
 	if last := frame.getLastAttempt(); last.collector.GetOutcome() == nil {
-		last.isolateBlamedWrites()
+		last.IsolateBlamedWrites()
 	}
 	for _, write := range slices.Backward(frame.writes) {
-		write.returnToQueue()
+		getOperation(write).returnToQueue()
 	}
 }
 
@@ -359,26 +228,8 @@ func (h *Host) applyOutcome(a *writeAttempt, outcome *quorum.WriteOutcome) {
 		h.statistics.OutvotedWriteReplyCount++
 		h.links[member].counters.OutvotedCount++
 	}
-	h.recordFrame(a.frame.lane, a.frame.sendTime, len(a.writes), a.delays)
-	for index, write := range a.writes {
-		if write.isDone {
-			continue
-		}
-		write.Result.Reset()
-		switch err := wire.DecodeBounded(outcome.Results[index], &write.Result); {
-		case err != nil:
-			h.completeOperation(&write.Operation, fmt.Errorf("decode the result that a quorum signed: %w", err))
-		case write.Result.IsRecorded:
-			write.Outcome, write.Index, a.credentials[index].isInLog, a.credentials[index].isRefused = outcome, index, true, false
-			h.completeOperation(&write.Operation, nil)
-		case write.Result.Code != wire.Code_CODE_NOT_ADMITTED:
-			h.completeOperation(&write.Operation, fmt.Errorf("the replicas did not record the request: code=%s", write.Result.Code))
-		case a.canCertificateHelp(index):
-			write.needsOwnFrame, a.credentials[index].isInLog = true, false
-		default:
-			h.refuseSigner(write)
-		}
-	}
+	h.recordFrame(a.frame.lane, a.frame.sendTime, len(a.Writes), a.delays)
+	h.writes.ApplyOutcome(&a.Attempt, outcome)
 	h.dissolveWriteFrame(a.frame)
 }
 
@@ -404,9 +255,9 @@ func (h *Host) advanceWriteFrames() {
 // computeQueueEndTime returns until when an expensive attempt may wait in the members' queues. A copy would
 // lengthen those.
 func (h *Host) computeQueueEndTime(a *writeAttempt) time.Time {
-	endTime := a.transitTime.Add(maxAttemptInterval + time.Duration(len(a.request.Encoded))*queueTimePerByte)
+	endTime := a.transitTime.Add(maxAttemptInterval + time.Duration(len(a.Request.Encoded))*queueTimePerByte)
 	switch laggingEndTime := a.sendTime.Add(laggingMemberFactor * a.executionDelay); {
-	case a.request.ComputeCost() <= expensiveFrameCost || !h.hasQuorum(a.pending|a.replied):
+	case a.Request.ComputeCost() <= expensiveFrameCost || !h.hasQuorum(a.pending|a.replied):
 		return time.Time{}
 	case a.executionDelay != 0 && laggingEndTime.Before(endTime):
 		return laggingEndTime
@@ -417,7 +268,8 @@ func (h *Host) computeQueueEndTime(a *writeAttempt) time.Time {
 // repeatWriteFrame signs a new attempt, because the original signatures may be out of reach (W4).
 func (h *Host) repeatWriteFrame(frame *writeFrame) {
 	last := frame.getLastAttempt()
-	frame.writes = slices.DeleteFunc(slices.Clone(frame.writes), func(write *Write) bool { return write.isDone })
+	isDone := func(write *writeframe.Write) bool { return write.GetHolder().IsDone() }
+	frame.writes = slices.DeleteFunc(slices.Clone(frame.writes), isDone)
 	queueEndTime := h.computeQueueEndTime(last)
 	switch inTransit := h.findMembersInTransit(frame.attempts); {
 	case len(frame.writes) == 0:
@@ -428,7 +280,7 @@ func (h *Host) repeatWriteFrame(frame *writeFrame) {
 		frame.attemptTime = queueEndTime
 	case !h.IsQuorumConnected() || !h.takeRetry(true):
 		frame.attemptTime = h.now.Add(retryInterval)
-	case len(last.blamed) > 0 || last.hasOldCredentials(): // With their chains, the writes may not fit one frame.
+	case last.NeedsNewFrames():
 		h.dissolveWriteFrame(frame)
 	default:
 		h.statistics.ResendCount++

@@ -23,6 +23,8 @@ const (
 	// maxExtraLifetime. That keeps answers from adding up over a long time (K6).
 	minBatchLifetime = time.Second
 	maxExtraLifetime = 4 * time.Second
+	// maxTransferDuration is about that of four of the longest results at the minimum rate.
+	maxTransferDuration = 2 * time.Minute
 )
 
 type batchState int
@@ -137,9 +139,11 @@ func (h *Host) HandleProgress(now time.Time, connection *Connection, byteCount i
 	}
 }
 
-// HasTransfer reports that a part of a long message has recently arrived for a request that is still open.
-func (h *Host) HasTransfer(now time.Time) bool {
-	return slices.ContainsFunc(h.batches, func(b *batch) bool {
+// HasTransfer reports that a part of a long message has recently arrived for a request that is still open. The caller
+// has had no answer since waitStartTime. Bytes that a gateway trickles hide no outage beyond maxTransferDuration.
+func (h *Host) HasTransfer(now, waitStartTime time.Time) bool {
+	isRecent := min(now.Sub(waitStartTime), now.Sub(h.decisionTime)) < maxTransferDuration
+	return isRecent && slices.ContainsFunc(h.batches, func(b *batch) bool {
 		isReceiving := func(c *Connection) bool { return c != nil && now.Sub(c.progressTime) < minBatchLifetime }
 		return b.openCount > 0 && (isReceiving(b.original.connection) || isReceiving(b.spare.connection))
 	})

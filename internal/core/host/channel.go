@@ -377,7 +377,7 @@ func (h *Host) closeChannels() {
 		e := acquireEncoder()
 		defer e.release()
 		e.control.ClosesChannel = true
-		h.sendUnanswered(e, h.channels.open)
+		h.sendUnanswered(e, h.gateways.current, h.channels.open)
 	}
 	h.dropChannels()
 }

@@ -115,6 +115,7 @@ func (h *Host) sendControl() {
 	if !current.isConnected() {
 		return
 	}
+	h.announceHost(h.gateways.standby)
 	for member := range h.channels.repairing.All() {
 		state := &h.channels.members[member]
 		for !state.repair.isEmpty() && h.isControlDue(state.repair) {
@@ -130,6 +131,16 @@ func (h *Host) sendControl() {
 	}
 	for (h.hasUnsentChanges() || needsHintRoute()) && h.isControlDue(&set.changes) {
 		h.sendControlRequest(&set.changes, h.channels.open)
+	}
+}
+
+// announceHost sends an empty request through a new standby. A gateway closes a connection unless members tell it the
+// account of a request on it.
+func (h *Host) announceHost(standby *Connection) {
+	if standby.isConnected() && !standby.isAnnounced && h.hasQuorum(h.channels.authenticated) {
+		e := acquireEncoder()
+		defer e.release()
+		h.sendUnanswered(e, standby, h.channels.authenticated)
 	}
 }
 
@@ -172,7 +183,7 @@ func (h *Host) sendControlRequest(job *controlJob, members quorum.MemberSet) {
 	if len(control.Subscriptions) > 0 || len(control.EndedSubscriptions) > 0 || control.ReplacesSubscriptions {
 		e.content.Class = wire.RequestClass_REQUEST_CLASS_BULK
 	}
-	number := h.sendUnanswered(e, members)
+	number := h.sendUnanswered(e, h.gateways.current, members)
 	if !job.isRepair && len(control.Subscriptions) > 0 {
 		set.changeNumber = number
 	}
@@ -202,10 +213,10 @@ func cutNumbers(numbers []uint32) (first, rest []uint32) {
 	return numbers[:maxEndedCount], numbers[maxEndedCount:]
 }
 
-// sendUnanswered sends a request through the current gateway for whose answers nothing waits, and returns its number.
+// sendUnanswered sends a request for whose answers nothing waits, and returns its number.
 // It overtakes no earlier one of its kind.
-func (h *Host) sendUnanswered(e *encoder, members quorum.MemberSet) uint64 {
-	r := request{connection: h.gateways.current, members: members}
+func (h *Host) sendUnanswered(e *encoder, connection *Connection, members quorum.MemberSet) uint64 {
+	r := request{connection: connection, members: members}
 	e.request.QuorumSize = uint32(min(members.GetCount(), h.members.GetQuorumSize()))
 	h.encodeRequest(e, &r)
 	if outbox := &r.connection.outbox; outbox.Sink.GetQueuedBytes() > 0 {

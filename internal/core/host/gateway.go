@@ -121,6 +121,8 @@ type Connection struct {
 
 	// hasFailed is set for a standby that is to be replaced.
 	hasFailed, wasSampled bool
+	// isAnnounced is set once a request has asked a quorum of members that have a session.
+	isAnnounced bool
 	// excuseTime, unless it is zero, is when it was first excused since its last decision.
 	excuseTime time.Time
 	// progressTime is when a part of a long message last arrived.

@@ -7,18 +7,12 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
-// Owner is the caller of an operation.
-type Owner interface {
-	// IsAbandoned reports that the caller is about to cancel the operation, so it must not be sent.
-	IsAbandoned() bool
-}
-
 type operationFlow = fairqueue.Flow[*Operation]
 
 // Operation is the part that reads, writes and calls share. The host keeps no reference to a Read that is done, so its
 // caller may overwrite it and start it again.
 type Operation struct {
-	Owner Owner
+	Owner hostapi.Owner
 	// CallerDeadline, if not zero, is when the owner will cancel the operation.
 	CallerDeadline time.Time
 	// Err is set at the completion of an operation that has no result.
@@ -40,6 +34,9 @@ type Operation struct {
 	// isRefusable lasts until a read that is not exempt, or a write that is not a command, is first sent.
 	isRefusable, wasDeferred, isDone bool
 }
+
+// GetOwner returns Owner.
+func (o *Operation) GetOwner() hostapi.Owner { return o.Owner }
 
 // IsDone reports that the operation has completed or was canceled.
 func (o *Operation) IsDone() bool { return o.isDone }

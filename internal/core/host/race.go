@@ -17,6 +17,8 @@ const (
 	sampleWinCount = 3
 	// A member that reports less than minOverloadDelay does not explain a gateway's refusal.
 	minOverloadDelay = 3 * time.Millisecond
+	// maxRefusalDelay covers the time for which a gateway queues a request, and then its refusal.
+	maxRefusalDelay = 250 * time.Millisecond
 	// Nothing excuses a gateway that has delivered no decision for maxExcusedDuration.
 	maxExcusedDuration = 2 * time.Second
 )
@@ -125,6 +127,10 @@ func (h *Host) judgeRace(b *batch) {
 	if !h.isDue(b.race.decisionTime.Add(gracePeriod)) || !h.isDue(b.startTime.Add(2*duration+winMargin)) {
 		return
 	}
+	// A gateway may hold back a refusal, which matters if the members are busy.
+	if !b.original.isEnded && !h.hasCorrectMajority(b.race.idleMembers) && !h.isDue(b.startTime.Add(maxRefusalDelay)) {
+		return
+	}
 	b.endRace()
 	if h.isGatewayExcused(b) {
 		g.sampleWinCount = 0
@@ -151,8 +157,13 @@ func (h *Host) judgePendingCopy(b *batch) {
 	}
 }
 
+// hasCorrectMajority reports whether members has as many voters as a quorum has correct ones.
+func (h *Host) hasCorrectMajority(members quorum.MemberSet) bool {
+	return (members & h.voters).GetCount() >= h.members.GetQuorumSize()-h.members.GetFaultCount()
+}
+
 // isGatewayExcused reports that the members may have caused the original's delay. A standby could withhold their
-// reports, so a correct member of the copy's quorum must report that it has no such delay, and at most f otherwise.
+// reports, so q-f of them must report that they have no such delay.
 func (h *Host) isGatewayExcused(b *batch) bool {
 	if b.isSingleCall() {
 		return true
@@ -161,7 +172,7 @@ func (h *Host) isGatewayExcused(b *batch) bool {
 	if b.original.isRefused() {
 		unloaded = b.race.idleMembers
 	}
-	if !b.race.isExcused && (unloaded&h.voters).GetCount() >= h.members.GetQuorumSize()-h.members.GetFaultCount() {
+	if !b.race.isExcused && h.hasCorrectMajority(unloaded) {
 		return false
 	}
 	if current.excuseTime.IsZero() {

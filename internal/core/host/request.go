@@ -160,6 +160,7 @@ func (h *Host) encodeRequest(e *encoder, r *request) {
 	if content.NamesHintRoute && h.hasQuorum(r.members) {
 		r.connection.isHintRoute = true
 	}
+	r.connection.isAnnounced = r.connection.isAnnounced || h.hasQuorum(r.members&h.channels.authenticated)
 	h.sendTime = h.now
 	h.counters.RequestCount++
 }

@@ -68,3 +68,9 @@ type MemberCounters struct {
 	Name                                  string
 	OutvotedCount, ForgedCount, LateCount uint64
 }
+
+// Owner is the caller of an operation.
+type Owner interface {
+	// IsAbandoned reports that the caller is about to cancel the operation, so it must not be sent.
+	IsAbandoned() bool
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -91,6 +92,13 @@ type writeRequest struct {
 	deadline                 time.Time
 	lifetime, outcomeTimeout time.Duration
 	rewindSequence           uint64
+}
+
+func (r *writeRequest) buildWrite() writeframe.Write {
+	return writeframe.Write{
+		Transaction: r.Transaction, MembershipCommand: r.MembershipCommand, IsCommand: !r.IsData,
+		Deadline: r.deadline, Lifetime: r.lifetime, OutcomeTimeout: r.outcomeTimeout, RewindSequence: r.rewindSequence,
+	}
 }
 
 type probeResult struct {

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -74,7 +75,11 @@ func NewPool(config Config) *Pool {
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
 	pool.members.Store(config.Members)
-	pool.driver = newStreamDriver(pool)
+	if buildinfo.UsesExchange {
+		pool.driver = newExchangeDriver(pool)
+	} else {
+		pool.driver = newStreamDriver(pool)
+	}
 	return pool
 }
 

@@ -3,7 +3,6 @@ package connpool
 import (
 	"context"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
@@ -89,7 +88,6 @@ func (d *streamDriver) checkWatches(
 ) iter.Seq[memberReply] {
 	message := &wire.ClientMessage{Body: &wire.ClientMessage_WatchCheck{WatchCheck: check}}
 	return func(yield func(memberReply) bool) {
-		// calls holds those whose element of completions has not been received.
 		var calls []*clientcore.Call
 		completions := make(chan struct{}, members.GetVoterCount())
 		for _, member := range members.GetVoters() {
@@ -104,42 +102,10 @@ func (d *streamDriver) checkWatches(
 		}
 		d.host.StartQuorumCalls(now, calls)
 		d.unlockHost(now)
-		defer func() { d.cancelCalls(calls, completions) }()
-		for len(calls) > 0 {
-			select {
-			case <-completions:
-				d.recordWakeup()
-			case <-ctx.Done():
-				return
-			}
-			d.mutex.Lock()
-			index := slices.IndexFunc(calls, isCompleted)
-			d.mutex.Unlock()
-			completed := calls[index]
-			calls = slices.Delete(calls, index, index+1)
-			if !yield(convertCall(completed)) {
+		for call := range awaitCalls(ctx, &d.hostLock, calls, completions, d.host.CancelCall) {
+			if !yield(convertCall(call)) {
 				return
 			}
 		}
-	}
-}
-
-// isCompleted requires the driver's mutex.
-func isCompleted(call *clientcore.Call) bool { return call.Owner.(*waiter).pendingCount == 0 }
-
-// cancelCalls also receives the completions of those that it is too late for.
-func (d *streamDriver) cancelCalls(calls []*clientcore.Call, completions <-chan struct{}) {
-	now, completedCount := d.lockHost(), 0
-	for _, call := range calls {
-		if isCompleted(call) {
-			completedCount++
-		} else {
-			d.host.CancelCall(call)
-		}
-	}
-	d.unlockHost(now)
-	for range completedCount {
-		<-completions
-		d.recordWakeup()
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
@@ -16,16 +15,9 @@ import (
 
 // streamDriver is the driver on clientcore and router, which have a reliable stream to each member.
 type streamDriver struct {
-	*Pool
-	mutex  sync.Mutex
+	hostLock
 	host   *clientcore.Host
 	router *router.Router
-	timer  *time.Timer
-	// timerDeadline is zero unless the timer runs.
-	timerDeadline time.Time
-	// wokenCount callers have a completion and have not run since. hasDeferredStarts is set and cleared under mutex.
-	wokenCount        atomic.Int64
-	hasDeferredStarts atomic.Bool
 }
 
 func newStreamDriver(pool *Pool) *streamDriver {
@@ -34,42 +26,24 @@ func newStreamDriver(pool *Pool) *streamDriver {
 		HostKey: signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)),
 	}
 	rand.Read(hostConfig.Seed[:])
-	d := &streamDriver{Pool: pool, host: clientcore.NewHost(hostConfig)}
+	d := &streamDriver{host: clientcore.NewHost(hostConfig)}
 	d.router = router.New(router.Config{
 		Host: d.host, Driver: routerDriver{d}, GatewayCount: len(pool.config.GatewayAddresses), Seed: mathrand.Uint64(),
 	})
-	d.timer = time.AfterFunc(time.Hour, func() {
-		now := d.lockHost()
-		d.timerDeadline = time.Time{}
-		d.unlockHost(now)
-	})
-	d.timer.Stop()
+	d.initialize(pool, d.applyEffects, d.host.HasCompletions)
 	return d
-}
-
-// lockHost returns the time for the calls that follow.
-func (d *streamDriver) lockHost() time.Time {
-	d.mutex.Lock()
-	return time.Now()
 }
 
 var effectsPool = sync.Pool{New: func() any { return &router.Effects{} }}
 
-// unlockHost carries out the effects of the calls since lockHost, the slow ones without the mutex.
-func (d *streamDriver) unlockHost(now time.Time) {
+// applyEffects is unlockHost. It carries out the effects of the calls since lockHost, the slow ones without the mutex.
+func (d *streamDriver) applyEffects(now time.Time) {
 	effects := effectsPool.Get().(*router.Effects)
 	defer effectsPool.Put(effects)
 	d.hasDeferredStarts.Store(false)
 	d.router.TakeEffects(now, effects)
-	effects.Completed = d.countCompletions(effects.Completed)
-	// A timer that is too early costs one call, and moving it after every event would cost more.
-	if deadline := effects.Deadline; deadline.IsZero() && !d.timerDeadline.IsZero() {
-		d.timerDeadline = time.Time{}
-		d.timer.Stop()
-	} else if !deadline.IsZero() && (d.timerDeadline.IsZero() || deadline.Before(d.timerDeadline)) {
-		d.timerDeadline = deadline
-		d.timer.Reset(deadline.Sub(now))
-	}
+	effects.Completed = countCompletions(&d.hostLock, effects.Completed)
+	d.setDeadline(now, effects.Deadline)
 	if effects.AdoptedMembers != nil {
 		d.members.Store(effects.AdoptedMembers)
 	}
@@ -158,16 +132,6 @@ func getStreamSession(session *Session) *clientcore.Session {
 		return nil
 	}
 	return session.core.(*clientcore.Session)
-}
-
-// lockSession is lockHost, unless it returns an error. session may be nil.
-func (d *streamDriver) lockSession(session *Session) (time.Time, error) {
-	now := d.lockHost()
-	if d.lifetime.Err() != nil || (session != nil && session.isClosed.Load()) {
-		d.mutex.Unlock()
-		return now, hostapi.ErrClosed
-	}
-	return now, nil
 }
 
 func (d *streamDriver) openSession(credential membership.Credential) any {

@@ -92,22 +92,12 @@ func (d *streamDriver) readAll(
 func (d *streamDriver) write(ctx context.Context, session *Session, request writeRequest) (WriteOutcome, error) {
 	owner := acquireWaiter(ctx)
 	defer owner.release()
-	write := &clientcore.Write{
-		Transaction: request.Transaction, MembershipCommand: request.MembershipCommand, IsCommand: !request.IsData,
-		Deadline: request.deadline, Lifetime: request.lifetime, OutcomeTimeout: request.outcomeTimeout,
-		RewindSequence: request.rewindSequence,
-	}
+	write := &clientcore.Write{Write: request.buildWrite()}
 	write.Owner = owner
 	write.CallerDeadline, _ = ctx.Deadline()
-	if settleTimeout := request.SettleTimeout; settleTimeout > 0 {
-		var cancel context.CancelFunc
-		owner.ctx, cancel = context.WithCancel(ctx)
-		defer func() { cancel() }() // The write is done by then, so OnFirstSend cannot run.
-		write.OnFirstSend = func() {
-			cancel()
-			owner.ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), settleTimeout)
-		}
-	}
+	onFirstSend, stop := owner.applySettleTimeout(request.SettleTimeout)
+	defer stop()
+	write.OnFirstSend = onFirstSend
 	now, err := d.lockSession(session)
 	if err != nil {
 		return WriteOutcome{}, err
@@ -115,11 +105,7 @@ func (d *streamDriver) write(ctx context.Context, session *Session, request writ
 	d.host.StartWrite(now, getStreamSession(session), write)
 	if err := d.unlockAndWait(now, owner, func() error {
 		d.host.Cancel(&write.Operation)
-		kind := ErrNoQuorum
-		if write.WasSent() {
-			kind = ErrOutcomeUnknown
-		}
-		return fmt.Errorf("%w: %w (%s)", kind, DescribeContextEnd(owner.ctx), d.host.DescribeMembers())
+		return owner.describeAbandonedWrite(write.WasSent(), d.host.DescribeMembers())
 	}); err != nil {
 		return WriteOutcome{}, err
 	}

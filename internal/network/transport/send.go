@@ -198,6 +198,13 @@ func (c *Conn) GetQueuedBytes() int {
 	return c.queue.getFrameBytes()
 }
 
+// GetUnsentBytes returns the size of the messages of both kinds that the kernel has yet to take.
+func (c *Conn) GetUnsentBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queue.getFrameBytes() + c.queue.bulkBytes + c.takenBytes
+}
+
 // GetBufferedBytes returns the size of the messages that are not sent completely, and of a large one that is
 // being received or that ReadFrame returned last.
 func (c *Conn) GetBufferedBytes() int {

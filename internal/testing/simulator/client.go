@@ -165,7 +165,7 @@ type Write struct {
 	onRecorded func(*wire.Result)
 }
 
-// IsAbandoned implements clientcore.Owner.
+// IsAbandoned implements hostapi.Owner.
 func (*Write) IsAbandoned() bool { return false }
 
 // startWrite sends a transaction or, if that is nil, a membership command.
@@ -265,7 +265,7 @@ type Read struct {
 	isUnmodeled   bool // Its sender checks the result, because the key-value model lacks its keys.
 }
 
-// IsAbandoned implements clientcore.Owner.
+// IsAbandoned implements hostapi.Owner.
 func (*Read) IsAbandoned() bool { return false }
 
 func (s *Simulation) startRead(sender *client, query *wire.Query) *Read {

@@ -66,7 +66,7 @@ func (s *Simulation) StartWorkload() {
 // probe has a host compare the answers of all members. Only checkMemberCounters looks at its outcome.
 type probe struct{ clientcore.Probe }
 
-// IsAbandoned implements clientcore.Owner.
+// IsAbandoned implements hostapi.Owner.
 func (*probe) IsAbandoned() bool { return false }
 
 func (s *Simulation) startProbe(sender *client) {

@@ -1,0 +1,185 @@
+package connpool
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/core/host"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+var hostReads = sync.Pool{New: func() any { return &host.Read{} }}
+
+// startRead requires the mutex. read is zero.
+func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read, request *readRequest) {
+	message := &read.Message
+	message.Query, message.ThroughSequence, message.WatchReads = request.query, request.throughSequence, request.watchReads
+	for _, session := range request.watchSessions {
+		read.WatchSessions = append(read.WatchSessions, getHostSession(session))
+	}
+	read.Owner = owner
+	read.CallerDeadline, _ = owner.ctx.Deadline()
+	d.core.StartRead(now, getHostSession(request.session), read, request.isBackground)
+}
+
+// cancelRead requires the mutex.
+func (d *exchangeDriver) cancelRead(ctx context.Context, read *host.Read) error {
+	d.core.Cancel(&read.Operation)
+	return fmt.Errorf("%w: %w (%s)", ErrNoQuorum, DescribeContextEnd(ctx), d.core.DescribeMembers())
+}
+
+func getEncodedResult(read *host.Read) encodedResult {
+	return encodedResult{encoded: read.Result, lastChange: read.LastChange, epoch: read.Epoch}
+}
+
+func (d *exchangeDriver) read(ctx context.Context, request readRequest) (encodedResult, error) {
+	read, owner := hostReads.Get().(*host.Read), acquireWaiter(ctx)
+	defer func() {
+		*read = host.Read{}
+		hostReads.Put(read)
+		owner.release()
+	}()
+	now, err := d.lockSession(request.session)
+	if err != nil {
+		return encodedResult{}, err
+	}
+	d.startRead(now, owner, read, &request)
+	if err := d.unlockAndWait(now, owner, func() error { return d.cancelRead(ctx, read) }); err != nil {
+		return encodedResult{}, err
+	}
+	return getEncodedResult(read), read.Err
+}
+
+func (d *exchangeDriver) readAll(
+	ctx context.Context, subscriptions []subscription, requests []readRequest,
+) []readOutcome {
+	reads, outcomes, owner := make([]host.Read, len(requests)), make([]readOutcome, len(requests)), acquireWaiter(ctx)
+	defer owner.release()
+	owner.pendingCount = 0
+	now := d.lockHost()
+	d.startSubscriptions(now, subscriptions)
+	for index := range requests {
+		if reads[index].Err = requests[index].session.CheckOpen(); reads[index].Err == nil {
+			owner.pendingCount++
+			d.startRead(now, owner, &reads[index], &requests[index])
+		}
+	}
+	if owner.pendingCount == 0 {
+		d.unlockHost(now)
+	} else {
+		_ = d.unlockAndWait(now, owner, func() (err error) { // The reads have the errors.
+			for index := range reads {
+				if read := &reads[index]; read.Err == nil && !read.IsDone() {
+					err = d.cancelRead(ctx, read)
+					read.Err = err
+				}
+			}
+			return err
+		})
+	}
+	for index := range reads {
+		outcomes[index] = readOutcome{getEncodedResult(&reads[index]), reads[index].Err}
+	}
+	return outcomes
+}
+
+// runOperation calls start under the mutex, and returns the operation's error. If the owner's context ends first, it
+// cancels the operation and returns the result of describeEnd.
+func (d *exchangeDriver) runOperation(
+	owner *waiter, session *Session, operation *host.Operation, start func(time.Time), describeEnd func() error,
+) error {
+	operation.Owner = owner
+	now, err := d.lockSession(session)
+	if err != nil {
+		return err
+	}
+	start(now)
+	if err := d.unlockAndWait(now, owner, func() error {
+		d.core.Cancel(operation)
+		return describeEnd()
+	}); err != nil {
+		return err
+	}
+	return operation.Err
+}
+
+func (d *exchangeDriver) write(ctx context.Context, session *Session, request writeRequest) (WriteOutcome, error) {
+	write, owner := &host.Write{Write: request.buildWrite()}, acquireWaiter(ctx)
+	defer owner.release()
+	write.CallerDeadline, _ = ctx.Deadline()
+	onFirstSend, stop := owner.applySettleTimeout(request.SettleTimeout)
+	defer stop()
+	write.OnFirstSend = onFirstSend
+	err := d.runOperation(owner, session, &write.Operation,
+		func(now time.Time) { d.core.StartWrite(now, getHostSession(session), write) },
+		func() error { return owner.describeAbandonedWrite(write.WasSent(), d.core.DescribeMembers()) })
+	switch {
+	case err == nil:
+		return WriteOutcome{WriteOutcome: write.Outcome, Index: write.Index, Result: &write.Result}, nil
+	case write.Err != nil && write.WasSent():
+		return WriteOutcome{}, d.describeWriteFailure(write.Err, write.Result.Code)
+	}
+	return WriteOutcome{}, err
+}
+
+func (d *exchangeDriver) probe(ctx context.Context, session *Session) (probeResult, error) {
+	probe, owner := &host.Probe{}, acquireWaiter(ctx)
+	defer owner.release()
+	if err := d.runOperation(owner, session, &probe.Operation,
+		func(now time.Time) { d.core.StartProbe(now, getHostSession(session), probe) },
+		func() error { return hostapi.ErrProbeUnsettled }); err != nil {
+		return probeResult{}, err
+	}
+	return probeResult{getEncodedResult(&probe.Read), probe.Answered, probe.Compared}, nil
+}
+
+func (d *exchangeDriver) callMember(
+	ctx context.Context, session *Session, member int, control *wire.RequestControl,
+) memberReply {
+	call, owner := &host.Call{Member: member}, acquireWaiter(ctx)
+	defer owner.release()
+	if err := d.runOperation(owner, session, &call.Operation,
+		func(now time.Time) { d.core.StartCalls(now, getHostSession(session), control, call) },
+		func() error { return DescribeContextEnd(ctx) }); err != nil {
+		return memberReply{member: member, err: err}
+	}
+	return getMemberReply(call)
+}
+
+func getMemberReply(call *host.Call) memberReply {
+	if call.Err != nil {
+		return memberReply{member: call.Member, err: call.Err}
+	}
+	return memberReply{member: call.Member, message: call.Reply, epoch: call.Epoch}
+}
+
+func (d *exchangeDriver) checkWatches(
+	ctx context.Context, members *membership.MemberList, check *wire.WatchCheck,
+) iter.Seq[memberReply] {
+	return func(yield func(memberReply) bool) {
+		var calls []*host.Call
+		completions := make(chan struct{}, members.GetVoterCount())
+		for _, member := range members.GetVoters() {
+			call := &host.Call{Member: member}
+			call.Owner = &waiter{ctx: ctx, pendingCount: 1, completion: completions}
+			calls = append(calls, call)
+		}
+		now, err := d.lockSession(nil)
+		if err != nil {
+			return
+		}
+		d.core.StartCalls(now, nil, &wire.RequestControl{WatchCheck: check}, calls...)
+		d.unlockHost(now)
+		cancel := func(call *host.Call) { d.core.Cancel(&call.Operation) }
+		for call := range awaitCalls(ctx, &d.hostLock, calls, completions, cancel) {
+			if !yield(getMemberReply(call)) {
+				return
+			}
+		}
+	}
+}
