@@ -975,7 +975,7 @@ type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	StateDigest   []byte                 `protobuf:"bytes,2,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
-	IsReleased    bool                   `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`            // The sender vouches for the digest but can no longer serve the state.
+	IsReleased    bool                   `protobuf:"varint,3,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`            // The sender vouches for the digest but cannot serve the state.
 	LaterLogBytes uint64                 `protobuf:"varint,4,opt,name=later_log_bytes,json=laterLogBytes,proto3" json:"later_log_bytes,omitempty"` // In a Status: the size of the blocks after it that the sender retains (C2).
 	StoreVersion  uint64                 `protobuf:"varint,5,opt,name=store_version,json=storeVersion,proto3" json:"store_version,omitempty"`      // Only in the WAL: the version of the state store that holds it, or 0 if that is unknown.
 	unknownFields protoimpl.UnknownFields

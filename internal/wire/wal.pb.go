@@ -106,11 +106,12 @@ type ReplicaState struct {
 	KeyGeneration uint64                 `protobuf:"varint,2,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
 	// Own keys, or the barriers of own interim keys, under which a peer has shown a forgotten vote (C3).
 	DistrustedKeys [][]byte      `protobuf:"bytes,3,rep,name=distrusted_keys,json=distrustedKeys,proto3" json:"distrusted_keys,omitempty"`
-	Checkpoints    []*Checkpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // The digests that the replica states (C2).
+	Checkpoints    []*Checkpoint `protobuf:"bytes,4,rep,name=checkpoints,proto3" json:"checkpoints,omitempty"` // The checkpoints that the replica has saved, and states (C2).
 	// The first record of a recovery whose only cause is an issuer that has not answered, or 0 (C3).
 	FirstUnconfirmedIndex uint64             `protobuf:"varint,5,opt,name=first_unconfirmed_index,json=firstUnconfirmedIndex,proto3" json:"first_unconfirmed_index,omitempty"`
 	HighestPeerVotes      []*Vote            `protobuf:"bytes,6,rep,name=highest_peer_votes,json=highestPeerVotes,proto3" json:"highest_peer_votes,omitempty"`  // The latest vote of each other member, for its own rollback check (C3).
 	MemberAuthorities     []*MemberAuthority `protobuf:"bytes,7,rep,name=member_authorities,json=memberAuthorities,proto3" json:"member_authorities,omitempty"` // In member list order. A rebuild has no state to consult (C7).
+	EchoedCheckpoints     []*Checkpoint      `protobuf:"bytes,8,rep,name=echoed_checkpoints,json=echoedCheckpoints,proto3" json:"echoed_checkpoints,omitempty"` // Later checkpoints that it states because c members do (C2).
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -190,6 +191,13 @@ func (x *ReplicaState) GetHighestPeerVotes() []*Vote {
 func (x *ReplicaState) GetMemberAuthorities() []*MemberAuthority {
 	if x != nil {
 		return x.MemberAuthorities
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetEchoedCheckpoints() []*Checkpoint {
+	if x != nil {
+		return x.EchoedCheckpoints
 	}
 	return nil
 }
@@ -420,7 +428,7 @@ const file_heptad_v1_wal_proto_rawDesc = "" +
 	"\x04view\x18\x02 \x01(\x04R\x04view\x121\n" +
 	"\x06anchor\x18\x03 \x01(\v2\x19.heptad.v1.BlockReferenceR\x06anchor\x12.\n" +
 	"\x13has_prepared_anchor\x18\x04 \x01(\bR\x11hasPreparedAnchor\x12)\n" +
-	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xfe\x02\n" +
+	"\x10highest_sequence\x18\x05 \x01(\x04R\x0fhighestSequence\"\xc4\x03\n" +
 	"\fReplicaState\x12#\n" +
 	"\ris_recovering\x18\x01 \x01(\bR\fisRecovering\x12%\n" +
 	"\x0ekey_generation\x18\x02 \x01(\x04R\rkeyGeneration\x12'\n" +
@@ -428,7 +436,8 @@ const file_heptad_v1_wal_proto_rawDesc = "" +
 	"\vcheckpoints\x18\x04 \x03(\v2\x15.heptad.v1.CheckpointR\vcheckpoints\x126\n" +
 	"\x17first_unconfirmed_index\x18\x05 \x01(\x04R\x15firstUnconfirmedIndex\x12=\n" +
 	"\x12highest_peer_votes\x18\x06 \x03(\v2\x0f.heptad.v1.VoteR\x10highestPeerVotes\x12I\n" +
-	"\x12member_authorities\x18\a \x03(\v2\x1a.heptad.v1.MemberAuthorityR\x11memberAuthorities\"\x9f\x01\n" +
+	"\x12member_authorities\x18\a \x03(\v2\x1a.heptad.v1.MemberAuthorityR\x11memberAuthorities\x12D\n" +
+	"\x12echoed_checkpoints\x18\b \x03(\v2\x15.heptad.v1.CheckpointR\x11echoedCheckpoints\"\x9f\x01\n" +
 	"\x0fMemberAuthority\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12 \n" +
 	"\fnot_before_s\x18\x02 \x01(\x03R\n" +
@@ -474,15 +483,16 @@ var file_heptad_v1_wal_proto_depIdxs = []int32{
 	5, // 1: heptad.v1.ReplicaState.checkpoints:type_name -> heptad.v1.Checkpoint
 	6, // 2: heptad.v1.ReplicaState.highest_peer_votes:type_name -> heptad.v1.Vote
 	2, // 3: heptad.v1.ReplicaState.member_authorities:type_name -> heptad.v1.MemberAuthority
-	0, // 4: heptad.v1.Record.voting_state:type_name -> heptad.v1.VotingState
-	7, // 5: heptad.v1.Record.lock:type_name -> heptad.v1.Certificate
-	7, // 6: heptad.v1.Record.commit:type_name -> heptad.v1.Certificate
-	1, // 7: heptad.v1.Record.replica_state:type_name -> heptad.v1.ReplicaState
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5, // 4: heptad.v1.ReplicaState.echoed_checkpoints:type_name -> heptad.v1.Checkpoint
+	0, // 5: heptad.v1.Record.voting_state:type_name -> heptad.v1.VotingState
+	7, // 6: heptad.v1.Record.lock:type_name -> heptad.v1.Certificate
+	7, // 7: heptad.v1.Record.commit:type_name -> heptad.v1.Certificate
+	1, // 8: heptad.v1.Record.replica_state:type_name -> heptad.v1.ReplicaState
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_wal_proto_init() }

@@ -78,6 +78,13 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 		}
 		r.MemberAuthorities = tmpContainer
 	}
+	if rhs := m.EchoedCheckpoints; rhs != nil {
+		tmpContainer := make([]*Checkpoint, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.EchoedCheckpoints = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -283,6 +290,23 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 			}
 			if q == nil {
 				q = &MemberAuthority{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.EchoedCheckpoints) != len(that.EchoedCheckpoints) {
+		return false
+	}
+	for i, vx := range this.EchoedCheckpoints {
+		vy := that.EchoedCheckpoints[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Checkpoint{}
+			}
+			if q == nil {
+				q = &Checkpoint{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -573,6 +597,18 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.EchoedCheckpoints) > 0 {
+		for iNdEx := len(m.EchoedCheckpoints) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.EchoedCheckpoints[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if len(m.MemberAuthorities) > 0 {
 		for iNdEx := len(m.MemberAuthorities) - 1; iNdEx >= 0; iNdEx-- {
@@ -910,6 +946,12 @@ func (m *ReplicaState) SizeVT() (n int) {
 	}
 	if len(m.MemberAuthorities) > 0 {
 		for _, e := range m.MemberAuthorities {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.EchoedCheckpoints) > 0 {
+		for _, e := range m.EchoedCheckpoints {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -1400,6 +1442,40 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MemberAuthorities = append(m.MemberAuthorities, &MemberAuthority{})
 			if err := m.MemberAuthorities[len(m.MemberAuthorities)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedCheckpoints", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoedCheckpoints = append(m.EchoedCheckpoints, &Checkpoint{})
+			if err := m.EchoedCheckpoints[len(m.EchoedCheckpoints)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2236,6 +2312,40 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MemberAuthorities = append(m.MemberAuthorities, &MemberAuthority{})
 			if err := m.MemberAuthorities[len(m.MemberAuthorities)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoedCheckpoints", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EchoedCheckpoints = append(m.EchoedCheckpoints, &Checkpoint{})
+			if err := m.EchoedCheckpoints[len(m.EchoedCheckpoints)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -46,3 +46,4 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [2013-checkpoint-reopened-too-late](2013-checkpoint-reopened-too-late.md) | A checkpoint that was reopened too late was stated again (seed 3000009002) |
 | [2014-backlog-on-the-transfer-lane](2014-backlog-on-the-transfer-lane.md) | A backlog of the peers' transfer lanes kept a replica behind (seed 3000008575, open) |
 | [2023-rebuild-refuses-correct-peers](2023-rebuild-refuses-correct-peers.md) | A rebuilding replica of a restored cluster refused correct peers (seed 3200012935, open) |
+| [2201-one-retention-invariant](2201-one-retention-invariant.md) | One retention invariant, and an echo before a snapshot is installed |

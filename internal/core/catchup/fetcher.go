@@ -5,6 +5,7 @@ package catchup
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/consensus"
@@ -24,6 +25,8 @@ type Config struct {
 	GetMinSnapshotSequence func() uint64
 	// GetOwnCheckpoints returns the digests that the replica has computed itself.
 	GetOwnCheckpoints func() []*wire.Checkpoint
+	// GetOwnStatements returns the Checkpoints and IsDiskInDoubt of the replica's status.
+	GetOwnStatements func() *wire.Status
 }
 
 // Fetcher decides what a replica fetches, from which member and when. It belongs to one goroutine.
@@ -64,12 +67,15 @@ func (f *Fetcher) HandleStatus(member int, roundTrip time.Duration) {
 		sender.minRoundTrip = min(cmp.Or(sender.minRoundTrip, roundTrip), roundTrip)
 		copy(sender.roundTrips[1:], sender.roundTrips[:])
 		sender.roundTrips[0] = roundTrip
+		if highest := slices.Max(sender.roundTrips[:]); slices.Min(sender.roundTrips[:]) > 0 {
+			sender.jitterBound = min(cmp.Or(sender.jitterBound, highest), highest)
+		}
 	}
 }
 
 // ForgetMember discards the confirmations of a member whose binding has ended (K6), and the measurements of its link.
 func (f *Fetcher) ForgetMember(member int) {
-	f.sources[member].minRoundTrip, f.sources[member].windowBytes = 0, 0
+	f.sources[member].minRoundTrip, f.sources[member].jitterBound, f.sources[member].windowBytes = 0, 0, 0
 	clear(f.sources[member].roundTrips[:])
 	for _, fetched := range f.log.ranges {
 		fetched.confirmations.Remove(member)

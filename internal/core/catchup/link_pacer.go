@@ -88,7 +88,8 @@ func (f *Fetcher) isLiveTrafficQueueing() bool {
 	delayedCount := 0
 	for member, status := range f.Core.GetCountedStatuses() {
 		roundTrip, minRoundTrip := slices.Min(f.sources[member].roundTrips[:]), f.sources[member].minRoundTrip
-		if status == nil || roundTrip-minRoundTrip <= max(maxQueueDelay, minRoundTrip/2) {
+		isJitter := roundTrip <= f.sources[member].jitterBound
+		if status == nil || isJitter || roundTrip-minRoundTrip <= max(maxQueueDelay, minRoundTrip/2) {
 			continue
 		}
 		if member == f.getPrimary() {

@@ -25,8 +25,6 @@ type Log struct {
 	// segments hold a prefix of entries, oldest first.
 	segments   []spillSegment
 	isSpilling bool
-	// detachedRuns holds the digests that Reset has separated from the log, oldest first.
-	detachedRuns []digestRun
 }
 
 type logEntry struct {
@@ -42,11 +40,10 @@ type logEntry struct {
 	location spillLocation
 }
 
-// Reset drops all blocks, but keeps their digests. The next block follows base.
+// Reset drops all blocks. The next block follows base.
 func (l *Log) Reset(base consensus.Reference) {
-	detachedRuns := l.appendDigestRun(l.detachedRuns)
 	l.dropThrough(l.GetLast().Sequence)
-	l.base, l.entries, l.detachedRuns = base, nil, detachedRuns
+	l.base, l.entries = base, nil
 }
 
 // GetBaseSequence returns the sequence number before that of the first block.
@@ -144,7 +141,7 @@ func (l *Log) dropThrough(sequence uint64) {
 		count := sequence - l.base.Sequence
 		l.base, l.baseBytes = consensus.Reference{Sequence: sequence, Digest: entry.digest}, entry.endBytes
 		clear(l.entries[:count])
-		l.entries, l.detachedRuns = l.entries[count:], nil
+		l.entries = l.entries[count:]
 	}
 	l.removeUnusedSegments()
 }

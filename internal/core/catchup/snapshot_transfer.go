@@ -21,6 +21,8 @@ const (
 // Transfer fetches one checkpoint from the members that state it (C2).
 type Transfer struct {
 	Sequence uint64
+	// IsCertified is false for a checkpoint that is installed only because the replica has computed its digest.
+	IsCertified bool
 	// Restore is set by the job that stores the manifest.
 	Restore *mvcc.Restore
 	// The caller sets these two on a complete transfer. IsInstalling keeps it from being aborted, and
@@ -44,28 +46,15 @@ type Transfer struct {
 	isOptional bool
 }
 
-// FindStatement returns what a status says about the checkpoint at sequence, or nil.
-func FindStatement(status *wire.Status, sequence uint64) *wire.Checkpoint {
-	for _, checkpoint := range status.GetCheckpoints() {
-		if checkpoint.Sequence == sequence {
-			return checkpoint
-		}
-	}
-	return nil
-}
-
-func (t *Transfer) isStatedBy(status *wire.Status) bool {
-	return bytes.Equal(FindStatement(status, t.Sequence).GetStateDigest(), t.digest[:])
-}
-
 func (t *Transfer) isServedBy(status *wire.Status) bool {
-	return t.isStatedBy(status) && !FindStatement(status, t.Sequence).IsReleased
+	statement := FindStatement(status, t.Sequence)
+	return bytes.Equal(statement.GetStateDigest(), t.digest[:]) && !statement.IsReleased
 }
 
 // GetTransfer returns the snapshot that is being fetched or installed, or nil.
 func (f *Fetcher) GetTransfer() *Transfer { return f.transfer }
 
-// StartTransfer fetches the highest checkpoint that f+1 members directly state, unless a transfer is in progress.
+// StartTransfer fetches the highest certified checkpoint, unless a transfer is in progress.
 // After a failure it tries a lower one, because only Byzantine members may claim to serve the highest.
 func (f *Fetcher) StartTransfer() {
 	if f.transfer == nil {
@@ -79,14 +68,16 @@ func (f *Fetcher) StartTransfer() {
 // chooseCheckpoint returns a transfer of the best checkpoint below sequenceLimit, or nil. A digest that this
 // replica has computed needs no statements.
 func (f *Fetcher) chooseCheckpoint(sequenceLimit uint64) (best *Transfer) {
-	sequence, ownStatus := f.GetMinSnapshotSequence()-1, &wire.Status{Checkpoints: f.GetOwnCheckpoints()}
+	sequence, own := f.GetMinSnapshotSequence()-1, f.GetOwnStatements()
+	computed := &wire.Status{Checkpoints: f.GetOwnCheckpoints()}
 	for _, status := range f.Core.GetCountedStatuses() {
 		for _, checkpoint := range status.GetCheckpoints() {
 			if checkpoint.Sequence <= sequence || checkpoint.Sequence >= sequenceLimit || checkpoint.IsReleased {
 				continue
 			}
 			candidate := &Transfer{Sequence: checkpoint.Sequence, digest: wire.Digest(checkpoint.StateDigest)}
-			if f.Core.CountMembers(candidate.isStatedBy) >= f.getWeakQuorumSize() || candidate.isStatedBy(ownStatus) {
+			candidate.IsCertified = f.isCertified(checkpoint, own)
+			if candidate.IsCertified || statesCheckpoint(checkpoint)(computed) {
 				candidate.missingParts = []snapshotPart{{index: ManifestPart}}
 				candidate.startTime, candidate.progressTime = f.Clock.Now, f.Clock.Now
 				best, sequence = candidate, checkpoint.Sequence

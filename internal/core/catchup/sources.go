@@ -37,7 +37,9 @@ type source struct {
 	minRoundTrip   time.Duration
 	// roundTrips holds the latest samples. Only a standing queue, and no jitter, raises all of them.
 	roundTrips [4]time.Duration
-	statusTime time.Time
+	// jitterBound is the lowest that the maximum of roundTrips has been, so the link reaches it without a queue.
+	jitterBound time.Duration
+	statusTime  time.Time
 	// The member counts as slow until penaltyEnd, and as failed until failureEnd.
 	penaltyEnd, failureEnd time.Time
 }

@@ -8,6 +8,8 @@ const (
 	// prepared but not executed. A quorum must prepare each block, so this binds a Byzantine primary too.
 	windowBlockCount = 64
 	windowCost       = 8 << 20
+	// MaxUnexecutedBlockCount bounds the number of blocks that are prepared but not executed (C10).
+	MaxUnexecutedBlockCount = 4 * windowBlockCount
 	// backlogCost bounds what a replica that executes more slowly than a quorum still commits.
 	backlogCost = 4 * windowCost
 	// A correct primary keeps less than pipelineCost unexecuted, plus what fills the network's round trip.

@@ -194,7 +194,7 @@ func (c *Core) SetPreparesPaused(isPaused bool) { c.arePreparesPaused = isPaused
 
 // hasRoomForChild reports whether a block may follow window now (O1, O3).
 func (c *Core) hasRoomForChild(window []*operation.Block) bool {
-	if c.arePreparesPaused {
+	if c.arePreparesPaused || len(c.backlog.blocks)+len(window) >= MaxUnexecutedBlockCount {
 		return false
 	}
 	if len(window) == 0 {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/catchup"
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -23,10 +22,6 @@ const (
 	// maxStuckCheckpointCount. So a quorum reaches the last committed block, and can answer reads (C6).
 	stuckCheckpointDelay    = 2 * time.Second
 	maxStuckCheckpointCount = 6
-	// recentCheckpointCount checkpoints stay pinned, so that f+1 members state a common one even
-	// though they persist at different times.
-	recentCheckpointCount = 3
-	maxStatedDigestCount  = 32
 )
 
 // ErrStateDiverged reports that a correct member has another state than this replica (O6).
@@ -35,12 +30,17 @@ var ErrStateDiverged = errors.New("f+1 members state another digest for this rep
 type checkpointState struct {
 	// pinned holds the durable checkpoints that peers can fetch, oldest first.
 	pinned []*mvcc.Snapshot
-	// retainedSequence is the last checkpoint that q members have stated. It outlasts their connections.
-	retainedSequence uint64
-	// digests is durable. It outlasts the pins, which a restart loses: a member that is ahead of the
-	// others must still vouch for the checkpoint that they can serve.
-	digests []*wire.Checkpoint
-	earlier earlierCheckpoints
+	// unpinned holds those that wait for their release. isReleasing reports a job that releases earlier ones.
+	unpinned    []*mvcc.Snapshot
+	isReleasing bool
+	// floor is the retention floor (C10). It can exceed the latest checkpoint of a replica that lags.
+	floor uint64
+	// digests lists the saved checkpoints, and echoes later ones that c members state. Both are in the WAL, and are
+	// replaced instead of modified, because a record that is not written yet may refer to them.
+	digests, echoes []*wire.Checkpoint
+	// statements lists both, as far as they are synced.
+	statements []*wire.Checkpoint
+	earlier    earlierCheckpoints
 	// pending holds the frozen checkpoints that are not durable yet, oldest first.
 	pending      []*mvcc.PendingCheckpoint
 	isPersisting bool
@@ -79,30 +79,12 @@ func (c *checkpointState) addSnapshot(snapshot *mvcc.Snapshot) {
 	index, isKnown := slices.BinarySearchFunc(c.digests, digest, func(first, second *wire.Checkpoint) int {
 		return cmp.Compare(first.Sequence, second.Sequence)
 	})
-	c.digests = slices.Clone(c.digests) // A record that is not written yet may refer to the slice.
+	c.digests = slices.Clone(c.digests)
 	if !isKnown {
 		c.digests = slices.Insert(c.digests, index, digest)
 	} else if bytes.Equal(c.digests[index].StateDigest, digest.StateDigest) {
 		c.digests[index] = digest
 	}
-	if len(c.digests) > maxStatedDigestCount {
-		c.digests = slices.Delete(c.digests, 1, 2) // The first is the last that q members have stated.
-	}
-}
-
-// buildStatements lists the pinned and the remembered checkpoints, oldest first.
-func (c *checkpointState) buildStatements() []*wire.Checkpoint {
-	var statements []*wire.Checkpoint
-	for _, snapshot := range c.pinned {
-		statements = append(statements, &wire.Checkpoint{Sequence: snapshot.Sequence, StateDigest: snapshot.Digest[:]})
-	}
-	for _, digest := range c.digests {
-		if c.find(digest.Sequence) == nil {
-			statements = append(statements, &wire.Checkpoint{Sequence: digest.Sequence, StateDigest: digest.StateDigest, IsReleased: true})
-		}
-	}
-	slices.SortFunc(statements, func(first, second *wire.Checkpoint) int { return cmp.Compare(first.Sequence, second.Sequence) })
-	return statements
 }
 
 func (n *Node) applyCheckpointLag() {
@@ -149,7 +131,7 @@ func (n *Node) persistNextCheckpoint() {
 				checkpoints.isPersisting, checkpoints.pending = false, slices.Delete(checkpoints.pending, 0, 1)
 				checkpoints.addSnapshot(snapshot)
 				n.backups.recordSnapshot(n.self, snapshot, n.clock.Now)
-				n.saveReplicaState()
+				n.saveStatements()
 				n.outbox.Notify(NoticeCheckpointSaved, n.self, "C2", fmt.Sprintf("sequence=%d digest=%s", snapshot.Sequence, snapshot.Digest))
 			}, nil
 		})
@@ -159,35 +141,11 @@ func (n *Node) persistNextCheckpoint() {
 // maintainCheckpoints runs with each periodic status.
 func (n *Node) maintainCheckpoints() {
 	n.checkStateDigests()
-	n.releaseCheckpoints(recentCheckpointCount)
+	n.applyRetention()
+	n.echoCheckpoints()
 	n.reopenEarlierCheckpoint()
 	n.backups.expireLease(n.clock.Now)
-
-	latest := n.checkpoints.getLatestSequence()
-	certified := n.getCertifiedSequence()
-	for len(n.checkpoints.digests) > 0 && n.checkpoints.digests[0].Sequence < certified {
-		n.checkpoints.digests = n.checkpoints.digests[1:]
-	}
 	n.probeWAL()
-	n.compactLog(certified)
-	n.truncateWAL(max(certified, min(latest, n.log.GetFirstDigestSequence())))
-}
-
-// getCertifiedSequence returns the last checkpoint that q members state, or this replica's latest if that is earlier.
-// A later checkpoint does not count for an earlier one, which a snapshot may have skipped (C2).
-func (n *Node) getCertifiedSequence() (certified uint64) {
-	own := &wire.Status{Checkpoints: n.checkpoints.buildStatements()}
-	staters := map[uint64]quorum.MemberSet{}
-	for member, status := range n.core.IterateDurableStatuses(own) {
-		for _, statement := range status.Checkpoints {
-			members := staters[statement.GetSequence()]
-			members.Add(member)
-			if staters[statement.GetSequence()] = members; members.GetCount() >= n.members.GetQuorumSize() {
-				certified = max(certified, statement.GetSequence())
-			}
-		}
-	}
-	return min(certified, n.checkpoints.getLatestSequence())
 }
 
 func (n *Node) checkStateDigests() {
@@ -209,27 +167,4 @@ func (n *Node) checkStateDigests() {
 			n.fail(fmt.Errorf("%w: sequence=%d digest=%s", cause, snapshot.Sequence, snapshot.Digest))
 		}
 	}
-}
-
-// releaseCheckpoints unpins all but the newest keptCount checkpoints, unless a peer is fetching them. The last one
-// that q members state stays too: if more than f are suspended there, the cluster waits for their repair (C7).
-func (n *Node) releaseCheckpoints(keptCount int) {
-	n.checkpoints.retainedSequence = max(n.checkpoints.retainedSequence, n.getCertifiedSequence())
-	pinned := n.checkpoints.pinned
-	var kept []*mvcc.Snapshot
-	for index, snapshot := range pinned {
-		isCertified := snapshot.Sequence == n.checkpoints.retainedSequence || n.checkpoints.mayBeCertified(snapshot.Sequence)
-		isNeeded := len(pinned)-index <= keptCount || isCertified || n.isLeased(snapshot.Sequence)
-		// A peer's copy replaces a damaged checkpoint of the same sequence number.
-		if isReplaced := index+1 < len(pinned) && pinned[index+1].Sequence == snapshot.Sequence; isNeeded && !isReplaced {
-			kept = append(kept, snapshot)
-			continue
-		}
-		// On this lane, the release follows every read of the snapshot.
-		n.startJob(TransferLane, func() (func(), error) {
-			snapshot.Release()
-			return func() {}, nil
-		})
-	}
-	n.checkpoints.pinned = kept
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // earlierCheckpoints describes the checkpoints that the previous process had pinned. A lagging member may have enough
-// statements for no later one (C2), so the store keeps them until q members state one from endSequence on.
+// statements for no later one (C2), so the store keeps them until the retention floor reaches endSequence.
 type earlierCheckpoints struct {
 	// endSequence is the durable checkpoint at the start.
 	endSequence uint64
@@ -19,20 +19,20 @@ type earlierCheckpoints struct {
 	attemptedSequences []uint64
 }
 
-// mayBeCertified reports whether the previous process may have known sequence as the last one that q members state.
-func (c *checkpointState) mayBeCertified(sequence uint64) bool {
-	return c.retainedSequence <= sequence && sequence < c.earlier.endSequence
+// isRetainedEarlier reports whether sequence is from the previous process, and not below the retention floor (C10).
+func (c *checkpointState) isRetainedEarlier(sequence uint64) bool {
+	return c.floor <= sequence && sequence < c.earlier.endSequence
 }
 
 // reopenEarlierCheckpoint pins an earlier checkpoint once a member could install it. Each costs a copy of the index.
 func (n *Node) reopenEarlierCheckpoint() {
 	checkpoints := &n.checkpoints
-	if checkpoints.retainedSequence >= checkpoints.earlier.endSequence {
+	if checkpoints.floor >= checkpoints.earlier.endSequence {
 		n.database.ReleaseEarlierSnapshots()
 		return
 	}
 	for _, entry := range checkpoints.digests {
-		isCandidate := checkpoints.mayBeCertified(entry.Sequence) && entry.StoreVersion != 0
+		isCandidate := checkpoints.isRetainedEarlier(entry.Sequence) && entry.StoreVersion != 0
 		isAttempted := slices.Contains(checkpoints.earlier.attemptedSequences, entry.Sequence)
 		if isCandidate && !isAttempted && n.isCheckpointInstallable(entry) {
 			checkpoints.earlier.attemptedSequences = append(checkpoints.earlier.attemptedSequences, entry.Sequence)
@@ -65,7 +65,7 @@ func (n *Node) startReopening(entry *wire.Checkpoint) {
 				n.outbox.Notify(NoticeCheckpointNotReopened, n.self, "C2", fmt.Sprintf("sequence=%d: %v", entry.Sequence, err))
 				return
 			}
-			if !n.checkpoints.mayBeCertified(snapshot.Sequence) { // Its digest may be forgotten by now.
+			if !n.checkpoints.isRetainedEarlier(snapshot.Sequence) { // Its digest may be forgotten by now.
 				snapshot.Release()
 				return
 			}

@@ -32,7 +32,7 @@ func (n *Node) getContradictionThreshold() int {
 // queryFork asks for the last block that both this replica and a correct member have executed.
 func (n *Node) queryFork() {
 	sequence := min(n.execution.head.Sequence, n.fetcher.GetConfirmedSequence())
-	_, isKnown := n.log.FindCommittedDigest(sequence)
+	_, isKnown := n.log.GetDigest(sequence)
 	if n.hasSupersededList() && isKnown && n.clock.IsDue(n.forkQueryTime.Add(forkQueryInterval)) {
 		n.forkQueryTime = n.clock.Now
 		n.outbox.Broadcast(&wire.PeerMessage{Body: &wire.PeerMessage_ExecutedQuery{ExecutedQuery: sequence}})
@@ -41,7 +41,7 @@ func (n *Node) queryFork() {
 
 // checkExecutedAnswer fails once f+1 members directly state that they have executed other blocks than this replica.
 func (n *Node) checkExecutedAnswer(member int, answer *wire.BlockReference) {
-	digest, isKnown := n.log.FindCommittedDigest(answer.GetSequence())
+	digest, isKnown := n.log.GetDigest(answer.GetSequence())
 	if !n.hasSupersededList() || !isKnown || digest == (wire.Digest{}) || bytes.Equal(digest[:], answer.GetDigest()) {
 		return
 	}

@@ -14,9 +14,6 @@ const (
 	lagLeaseDuration = 15 * time.Minute
 	// That lease spills at most lagLeaseFactor times Limits.RetainedLogBytes.
 	lagLeaseFactor = 64
-	// logOverrunFactor bounds the log's memory when Byzantine members state no checkpoints while correct ones are
-	// cut off, or the disk is slower than the log. Those members then catch up by snapshot.
-	logOverrunFactor = 4
 	// A WAL sync that takes diskFullDelay may be waiting for the space of the spilled log.
 	diskFullDelay = 3 * time.Second
 	// A backup tests its own WAL once the primary reports a disk latency of diskProbeLatency.
@@ -43,13 +40,11 @@ func (n *Node) isLeaseActive(member int, lease logLease) bool {
 	return n.clock.Now.Before(lease.endTime) && !n.members.IsRemoved(member)
 }
 
-// compactLog takes the last checkpoint that q members state. f+1 correct ones state it until q state a later
-// one, so the blocks before it only save time (C2).
-func (n *Node) compactLog(certifiedSequence uint64) {
-	n.log.ReleaseDigests(certifiedSequence)
-	n.log.Compact(n.findUnneededSequence(certifiedSequence), certifiedSequence, n.limits.RetainedLogBytes)
-	memoryLimit := logOverrunFactor * max(n.limits.RetainedLogBytes, DefaultLimits().RetainedLogBytes)
-	n.log.Truncate(n.checkpoints.getLatestSequence(), memoryLimit)
+// compactLog drops or spills the blocks up to floorSequence, which only save a lagging member a snapshot (C10). It
+// drops leased ones too if the disk is slower than the log.
+func (n *Node) compactLog(floorSequence uint64) {
+	n.log.Compact(n.findUnneededSequence(floorSequence), floorSequence, n.limits.RetainedLogBytes)
+	n.log.Truncate(floorSequence, n.getMaxLogBytes())
 }
 
 // probeWAL syncs one record when the primary's disk stalls. No proposal arrives then, so the replica would not

@@ -124,7 +124,7 @@ func checkStatus(status *wire.Status) error {
 	if status == nil {
 		return errors.New("the status is empty")
 	}
-	if limit := recentCheckpointCount + maxStatedDigestCount + 2*wire.MaxMemberCount; len(status.Checkpoints) > limit {
+	if limit := 2 * (maxRetainedCheckpointCount + wire.MaxMemberCount); len(status.Checkpoints) > limit {
 		return fmt.Errorf("status lists %d checkpoints, limit %d", len(status.Checkpoints), limit)
 	}
 	for _, checkpoint := range status.Checkpoints {
@@ -160,7 +160,6 @@ func (e MessageReceived) applyTo(n *Node) {
 	case *wire.PeerMessage_BlockRequest:
 		n.serveBlocks(member, body.BlockRequest)
 	case *wire.PeerMessage_BlockResponse:
-		n.log.AddParentDigest(message.Blocks[0])
 		n.core.HandleMessage(member, message)
 	case *wire.PeerMessage_LogRequest:
 		n.serveLog(member, body.LogRequest)

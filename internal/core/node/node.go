@@ -109,7 +109,6 @@ type Node struct {
 	// confirmedListVersion is that of the latest member list that is known to have committed a block.
 	confirmedListVersion uint64
 	forkQueryTime        time.Time
-	skippedBlocks        skippedBlockFetch
 
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache
@@ -179,9 +178,8 @@ func (n *Node) advance() {
 
 // Close releases the node's snapshots. No job may be running.
 func (n *Node) Close() {
-	for _, snapshot := range n.checkpoints.pinned {
-		snapshot.Release()
-	}
+	releaseSnapshots(n.checkpoints.pinned)
+	releaseSnapshots(n.checkpoints.unpinned)
 	n.backups.releaseSnapshot()
 	n.database.Close()
 }

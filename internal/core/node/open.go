@@ -78,7 +78,7 @@ func (n *Node) restore(config Config) error {
 			return fmt.Errorf("replay WAL record %d: %w", record.Index, err)
 		}
 	}
-	n.checkpoints.digests = replay.replicaState.GetCheckpoints()
+	n.checkpoints.loadStatements(replay.replicaState)
 	snapshot := n.machine.GetDatabase().OpenDurableSnapshot()
 	if snapshot != nil {
 		n.checkpoints.addSnapshot(snapshot)
@@ -104,6 +104,7 @@ func (n *Node) restore(config Config) error {
 	}
 	n.checkPosition(firstNewIndex, config.IssuerPosition, config.IsIssuerPositionIncomplete)
 	n.startSegment()
+	n.publishStatements()
 	n.adoptEpoch()
 	return n.effects.Failure
 }
@@ -167,6 +168,9 @@ func (n *Node) resumeConsensus(replay *walReplay, trustedMembers *membership.Mem
 		StartJob:               n.startTransferJob,
 		GetMinSnapshotSequence: n.getMinTransferSequence,
 		GetOwnCheckpoints:      func() []*wire.Checkpoint { return n.checkpoints.digests },
+		GetOwnStatements: func() *wire.Status {
+			return &wire.Status{Checkpoints: n.checkpoints.statements, IsDiskInDoubt: n.recovery.isRecovering}
+		},
 	})
 	return nil
 }

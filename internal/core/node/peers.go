@@ -99,6 +99,7 @@ func (e PeerBound) applyTo(n *Node) {
 	n.expireBindings() // Statements under an expired binding do not pass to its successor.
 	n.peers[e.Member].binding = e.Binding
 	n.checkBinding(e.Member)
+	n.saveBoundAuthority(e.Member)
 	n.reporter.isDue = n.reporter.isDue || e.IsNewConnection
 }
 

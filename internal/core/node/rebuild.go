@@ -73,6 +73,19 @@ func (n *Node) saveRevokedAuthorities() {
 	}
 }
 
+// saveBoundAuthority logs the CA of a member's binding if its keys have named none, as after a restore. Otherwise any
+// revocation by its company would make checkAuthorities refuse it.
+func (n *Node) saveBoundAuthority(member int) {
+	binding, authorities := n.peers[member].binding, slices.Clone(n.recovery.memberAuthorities)
+	if binding == nil || n.rebuild != nil || member >= len(authorities) || authorities[member].Fingerprint != nil {
+		return
+	}
+	authorities[member] = authorities[member].CloneVT() // A record that is not written yet may refer to it.
+	authorities[member].Fingerprint = binding.Channel.RootSigned.GetFingerprint()
+	n.recovery.memberAuthorities = authorities
+	n.saveReplicaState()
+}
+
 // findMinStateSequence returns the lowest checkpoint that the WAL continues without a gap.
 func findMinStateSequence(config Config) (minSequence uint64) {
 	var lastSequence uint64
@@ -148,12 +161,14 @@ func openForRebuild(config Config, now time.Time, cause error) (*Node, error) {
 	n.rebuild = &rebuildState{progressTime: now, minSequence: max(1, findMinStateSequence(config))}
 	for _, record := range config.Records {
 		if saved := record.GetReplicaState(); saved != nil {
-			n.checkpoints.digests, n.rebuild.memberAuthorities = saved.Checkpoints, saved.MemberAuthorities
+			n.checkpoints.loadStatements(saved)
+			n.rebuild.memberAuthorities = saved.MemberAuthorities
 		}
 		addPeerVotes(&n.core.PeerVotes, record)
 	}
 	if snapshot := database.OpenDurableSnapshot(); snapshot != nil {
 		n.checkpoints.addSnapshot(snapshot)
+		n.publishStatements()
 	}
 	n.outbox.Notices = nil // No recovery has started.
 	n.outbox.Notify(NoticeStateDamaged, n.self, "C7", fmt.Sprintf("the state is rebuilt before the start: %v", cause))

@@ -42,6 +42,7 @@ func (n *Node) buildReplicaState() *wire.Record_ReplicaState {
 		KeyGeneration:         n.recovery.keyGeneration,
 		DistrustedKeys:        n.recovery.distrustedKeys,
 		Checkpoints:           n.checkpoints.digests,
+		EchoedCheckpoints:     n.checkpoints.echoes,
 		FirstUnconfirmedIndex: n.recovery.firstUnconfirmedIndex,
 		HighestPeerVotes:      n.core.PeerVotes.ListVotes(),
 		MemberAuthorities:     n.recovery.memberAuthorities,

@@ -89,12 +89,8 @@ func (n *Node) serveLog(member int, request *wire.LogRequest) {
 
 // serveExecutedQuery states directly which block this replica executed at sequence (C1).
 func (n *Node) serveExecutedQuery(member int, sequence uint64) {
-	digest, isKnown := n.log.FindCommittedDigest(sequence)
-	if !n.canServe(member) || sequence > n.execution.head.Sequence {
-		return
-	}
-	if !isKnown {
-		n.requestSkippedBlocks(sequence)
+	digest, isKnown := n.log.GetDigest(sequence)
+	if !isKnown || !n.canServe(member) || sequence > n.execution.head.Sequence {
 		return
 	}
 	n.sendServed(member, &wire.PeerMessage{Body: &wire.PeerMessage_ExecutedAnswer{ExecutedAnswer: &wire.BlockReference{Sequence: sequence, Digest: digest[:]}}})

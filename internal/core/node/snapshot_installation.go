@@ -75,6 +75,9 @@ func (n *Node) finishInstallation(snapshot *mvcc.Snapshot, head state.Head, bloc
 	isBarrier := head.Epoch.Number != head.BlockEpoch
 	n.core.RaiseRules(head.Rules)
 	n.skipExecution(head.Sequence, isBarrier)
+	if n.fetcher.GetTransfer().IsCertified {
+		n.checkpoints.floor = max(n.checkpoints.floor, snapshot.Sequence)
+	}
 	n.fetcher.FinishTransfer()
 	n.execution.head, n.execution.skippedSequence = head, head.Sequence
 	n.checkpoints.addSnapshot(snapshot)
@@ -88,5 +91,5 @@ func (n *Node) finishInstallation(snapshot *mvcc.Snapshot, head state.Head, bloc
 	n.outbox.Notify(NoticeSnapshotInstalled, n.self, "C2", detail)
 	n.recheckBindings()
 	n.adoptEpoch()
-	n.saveReplicaState()
+	n.saveStatements()
 }

@@ -160,6 +160,9 @@ func (l *MemberList) GetQuorumSize() int { return ComputeQuorumSize(len(l.voters
 // exceeds the f of a list with one more voter, to which the cluster may have grown since.
 func (l *MemberList) GetConfirmationSize() int { return l.GetVoterCount() - l.GetQuorumSize() + 1 }
 
+// GetCertificationSize returns c+f: any set of that many voters has c correct ones.
+func (l *MemberList) GetCertificationSize() int { return l.GetConfirmationSize() + l.GetFaultCount() }
+
 // GetConfirmationSizeSince keeps the size of an earlier list that the party has trusted, as far as the correct members
 // of a quorum can meet it.
 func (l *MemberList) GetConfirmationSizeSince(earlier *MemberList) int {

@@ -51,7 +51,7 @@ func TestChecksCanFail(t *testing.T) {
 			result.Sequence++
 			s.applyToModel(s.GetCommittedBlock(write.Result.Sequence), [][]byte{wire.Encode(result)})
 		}},
-		"forgotten checkpoint": {RuleForgottenStatement, func(s *Simulation, _ *Write) {
+		"forgotten checkpoint": {RuleRetention, func(s *Simulation, _ *Write) {
 			s.machines[0].disk.statedCheckpoints = []uint64{1}
 			s.checkStatus(s.machines[0].process, &wire.Status{})
 		}},

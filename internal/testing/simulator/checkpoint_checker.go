@@ -1,73 +1,121 @@
 package simulator
 
 import (
-	"maps"
 	"slices"
 
+	"github.com/rivenmoor/heptad/internal/base/orderstat"
 	"github.com/rivenmoor/heptad/internal/core/catchup"
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxRememberedCheckpointCount is the number of statements from which a replica may omit one.
-const maxRememberedCheckpointCount = 32
+// retentionChecker asserts the retention invariant (C10) at each status, installation and WAL truncation of a correct
+// replica. It computes the catch-up point from what the correct members have really saved, and fails if one of them
+// gives up anything from that point on.
+type retentionChecker struct {
+	// staters holds the correct members that have ever stated each checkpoint, by its sequence number.
+	staters map[uint64]quorum.MemberSet
+	// savedSequences holds the highest checkpoint that each correct member has served.
+	savedSequences [wire.MaxMemberCount]uint64
+	// installedSequence is the highest certified checkpoint that a correct member has installed.
+	installedSequence uint64
+}
 
-// checkCheckpointStatements requires each checkpoint to be on the sender's disk when it is first stated, and to be
-// stated from then on, across restarts, until q members can have stated a later one (C2).
+// countRequiredCorrectMembers returns the fewest correct members that complete a certification in any epoch.
+func (s *Simulation) countRequiredCorrectMembers() int {
+	count := wire.MaxMemberCount
+	for _, epoch := range s.ledger.epochs {
+		count = min(count, epoch.GetCertificationSize()-s.countByzantineVoters(epoch.Number))
+	}
+	return max(count, 1)
+}
+
+// findCatchUpPoint returns the checkpoint below which no lagging member needs anything.
+func (s *Simulation) findCatchUpPoint() uint64 {
+	sequences := s.retention.savedSequences
+	return max(s.retention.installedSequence, orderstat.SelectKthHighest(sequences[:], s.countRequiredCorrectMembers()))
+}
+
+// checkCheckpointStatements requires each checkpoint to be in the sender's synced WAL when it is first stated, and to
+// stay stated, across restarts, until the catch-up point has passed it.
 func (s *Simulation) checkCheckpointStatements(sender *process, status *wire.Status) {
+	retention := &s.retention
 	for _, checkpoint := range status.Checkpoints {
 		sequence := checkpoint.Sequence
+		if !checkpoint.IsReleased {
+			retention.savedSequences[sender.member] = max(retention.savedSequences[sender.member], sequence)
+		}
 		if slices.Contains(sender.disk.statedCheckpoints, sequence) {
 			continue
 		}
-		if !slices.Contains(sender.durable.checkpoints, sequence) && sender.getStoredSequence() != sequence {
-			s.failf(RuleUnsyncedVote, "%s stated checkpoint sequence=%d, which its store and its synced WAL lack",
-				sender.name, sequence)
-		}
-		staters := s.checkpointStaters[sequence]
+		staters := retention.staters[sequence]
 		staters.Add(sender.member)
-		s.checkpointStaters[sequence] = staters
-		sender.disk.statedCheckpoints = append(slices.Clip(sender.disk.statedCheckpoints), sequence)
+		retention.staters[sequence] = staters
+		if slices.Contains(sender.durable.checkpoints, sequence) {
+			sender.disk.statedCheckpoints = append(slices.Clip(sender.disk.statedCheckpoints), sequence)
+		} else if !status.IsDiskInDoubt {
+			s.failf(RuleUnsyncedVote, "%s stated checkpoint sequence=%d, which its synced WAL lacks", sender.name, sequence)
+		}
 	}
 	isOmitted := func(sequence uint64) bool { return catchup.FindStatement(status, sequence) == nil }
 	for _, sequence := range sender.disk.statedCheckpoints {
-		isRequired := isOmitted(sequence) && len(status.Checkpoints) < maxRememberedCheckpointCount
-		if isRequired && sequence >= s.findCertifiableSequence(0) {
-			s.failf(RuleForgottenStatement, "%s no longer states checkpoint sequence=%d, and q members state no later one",
-				sender.name, sequence)
+		if isOmitted(sequence) {
+			s.requireBelowCatchUpPoint(sender, "no longer states checkpoint", sequence)
 		}
 	}
 	sender.disk.statedCheckpoints = slices.DeleteFunc(slices.Clone(sender.disk.statedCheckpoints), isOmitted)
+	s.checkServedData(sender, status)
 }
 
-// checkTruncatedRecords requires the WAL to keep each decision, from which a restart derives the replica's
-// confirmations, until q members can have stated a checkpoint that covers it (C1).
+// checkServedData requires a process to keep serving its checkpoints and blocks from the catch-up point on.
+func (s *Simulation) checkServedData(sender *process, status *wire.Status) {
+	previous := sender.lastStatus
+	sender.lastStatus = status
+	for _, checkpoint := range previous.GetCheckpoints() {
+		statement := catchup.FindStatement(status, checkpoint.Sequence)
+		if !checkpoint.IsReleased && (statement == nil || statement.IsReleased) {
+			s.requireBelowCatchUpPoint(sender, "released checkpoint", checkpoint.Sequence)
+		}
+	}
+	if previous != nil && status.LogStartSequence > previous.LogStartSequence {
+		s.requireBelowCatchUpPoint(sender, "dropped the block after", status.LogStartSequence-2)
+	}
+}
+
+// checkInstallation requires c correct members to state a checkpoint that a replica installs, so that the blocks which
+// it skips need no confirmation. It may install one that it has saved before.
+func (s *Simulation) checkInstallation(installer *process, sequence uint64) {
+	retention := &s.retention
+	staters := retention.staters[sequence]
+	staters.Add(installer.member)
+	if staters.GetCount() >= s.countRequiredCorrectMembers() {
+		retention.installedSequence = max(retention.installedSequence, sequence)
+	} else if sequence > retention.savedSequences[installer.member] {
+		s.failf(RuleRetention, "%s installed checkpoint sequence=%d, which only %d correct members state",
+			installer.name, sequence, staters.GetCount())
+	}
+}
+
+// checkTruncatedRecords requires the WAL to keep the decisions after the catch-up point, from which a restart derives
+// the replica's log and confirmations (C1).
 func (s *Simulation) checkTruncatedRecords(writer *process, records []*wire.Record) {
-	var own quorum.MemberSet
-	own.Add(writer.member) // It counts its latest checkpoint before it has stated that.
-	certifiableSequence := s.findCertifiableSequence(own)
+	if len(records) == 0 {
+		return
+	}
+	saved := &s.retention.savedSequences[writer.member] // It counts its latest checkpoint before it has stated that.
+	*saved = max(*saved, writer.getStoredSequence())
 	for _, record := range records {
-		if sequence := record.GetCommit().GetBallot().GetSequence(); sequence > certifiableSequence {
-			s.failf(RuleForgottenStatement, "%s deleted the decision of sequence=%d; q members state no checkpoint after %d",
-				writer.name, sequence, certifiableSequence)
+		if sequence := record.GetCommit().GetBallot().GetSequence(); sequence > 0 {
+			s.requireBelowCatchUpPoint(writer, "deleted the decision after", sequence-1)
 		}
 	}
 }
 
-// findCertifiableSequence returns the last checkpoint whose correct staters, with addedMembers and the Byzantine
-// members, are a quorum in some epoch.
-func (s *Simulation) findCertifiableSequence(addedMembers quorum.MemberSet) uint64 {
-	for _, sequence := range slices.Backward(slices.Sorted(maps.Keys(s.checkpointStaters))) {
-		staters := s.checkpointStaters[sequence] | addedMembers
-		if slices.ContainsFunc(s.ledger.epochs, func(epoch *membership.Epoch) bool {
-			return s.isQuorum(epoch.Number, staters.GetCount()+s.countByzantineVoters(epoch.Number))
-		}) {
-			return sequence
-		}
+func (s *Simulation) requireBelowCatchUpPoint(replica *process, action string, sequence uint64) {
+	if point := s.findCatchUpPoint(); sequence >= point {
+		s.failf(RuleRetention, "%s %s sequence=%d, and the catch-up point is %d", replica.name, action, sequence, point)
 	}
-	return 0
 }
 
 // getStoredSequence returns the sequence number of the store's checkpoint, or 0.

@@ -16,8 +16,8 @@ const (
 	RuleConflictingVotes Rule = "conflicting_votes"
 	// RuleUnsyncedVote is a vote or reply that left before the record behind it was synced.
 	RuleUnsyncedVote Rule = "unsynced_vote"
-	// RuleForgottenStatement is a checkpoint or decision that a replica dropped while others could still need its word.
-	RuleForgottenStatement Rule = "forgotten_statement"
+	// RuleRetention is a checkpoint, statement or block that a replica gave up while others could need it (C10).
+	RuleRetention Rule = "retention"
 	// RuleRetiredKey is a vote, certificate or receipt that counts a key outside its epoch.
 	RuleRetiredKey Rule = "retired_key"
 	// RuleReplicaFailure is Effects.Failure, an unexpected error or a panic.

@@ -41,6 +41,7 @@ type process struct {
 	// requiredIndex is the last record whose sync the node has asked for.
 	requiredIndex   uint64
 	position        node.Position // The latest that the node has reported.
+	lastStatus      *wire.Status
 	auditEntryCount int
 	// receivedBytes counts what has arrived on limited links.
 	receivedBytes int

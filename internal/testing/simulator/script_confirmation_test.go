@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -65,37 +64,7 @@ func TestC1CommittedBlockIsConfirmedOnlyOnceExecuted(t *testing.T) {
 	}
 }
 
-// The simulator compares each confirmation with the ledger.
-func TestC1ForgedBlockYieldsNoConfirmationOfSkippedParent(t *testing.T) {
-	t.Parallel()
-	const liar, installer = 2, 3
-	s := startCluster(t, 4, liar)
-	s.Kill(installer)
-	writeUntilCheckpoint(t, s, 0)
-	dropMessages(s, func(packet Packet) bool {
-		return packet.To == installer && !isMessageKind(packet, "status", "snapshot_response")
-	})
-	rewriteStatuses(s, []int{0, 1, liar}, func(_ int, status *wire.Status) {
-		status.LogStartSequence = status.ExecutedSequence + 1
-	})
-	s.Start(installer)
-	waitUntil(t, s, func() bool { return hasNotice(s, installer, node.NoticeSnapshotInstalled, "C2") })
-	answerCount, _ := dropMessages(s, func(packet Packet) bool {
-		return packet.From == installer && isMessageKind(packet, "executed_answer")
-	})
-	block := s.GetCommittedBlock(s.GetStatus(installer).CheckpointSequence)
-	header := block.BlockHeader
-	header.Parent[0] ^= 1
-	for expectedCount, sent := range []*operation.Block{operation.NewBlock(header, nil), block} {
-		response := &wire.PeerMessage{Body: &wire.PeerMessage_BlockResponse{BlockResponse: sent.Encoded}}
-		s.Inject(Packet{From: liar, To: installer, Message: response})
-		s.Inject(Packet{From: liar, To: installer, Message: buildExecutedQuery(block.Sequence - 1)})
-		require.NoError(t, s.RunFor(50*time.Millisecond), "C1 violated")
-		require.Equal(t, expectedCount, *answerCount)
-	}
-}
-
-func TestC2SnapshotNeedsMoreThanFaultCountStatements(t *testing.T) {
+func TestC2SnapshotNeedsCertificationSizeStatements(t *testing.T) {
 	t.Parallel()
 	const lagging = 6
 	s := startCluster(t, 7)
@@ -114,6 +83,10 @@ func TestC2SnapshotNeedsMoreThanFaultCountStatements(t *testing.T) {
 	hasInstalled := func() bool { return hasNotice(s, lagging, node.NoticeSnapshotInstalled, "C2") }
 	require.NoError(t, s.RunFor(time.Second))
 	require.False(t, hasInstalled(), "C2 violated: f statements have sufficed")
+	require.Empty(t, s.machines[lagging].disk.statedCheckpoints, "C2 violated: f statements were echoed")
+	staterCount++
+	require.NoError(t, s.RunFor(time.Second))
+	require.False(t, hasInstalled(), "C2 violated: 2f statements, with its own echo, have sufficed")
 	staterCount++
 	waitUntil(t, s, hasInstalled)
 }
@@ -139,29 +112,6 @@ func TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced(t *testing.T) {
 	*hang = diskHang{}
 	s.Start(slow)
 	require.NoError(t, s.RunFor(300*time.Millisecond), "C2 violated")
-}
-
-// The liar votes, but states no checkpoint.
-func TestC2CertifiedCheckpointStaysStatedBesideManyLaterOnes(t *testing.T) {
-	t.Parallel()
-	options := DefaultOptions(4)
-	options.Liars, options.CheckpointIntervalBlocks = []int{2}, 1
-	s := startClusterWithOptions(t, options)
-	require.NoError(t, s.RunFor(300*time.Millisecond))
-	s.Kill(3)
-	rewriteStatuses(s, options.Liars, func(_ int, status *wire.Status) { status.Checkpoints = nil })
-	require.NoError(t, s.RunFor(300*time.Millisecond))
-	s.Kill(0) // It then states only the digests in its WAL.
-	s.Start(0)
-	require.NoError(t, s.RunFor(300*time.Millisecond))
-	certifiedSequence := s.GetStatus(1).Peers[0].Status.Checkpoints[0].Sequence
-	for range 2 * maxRememberedCheckpointCount {
-		requireSavedPut(t, s, 0)
-	}
-	s.Kill(0)
-	s.Start(0)
-	require.NoError(t, s.RunFor(300*time.Millisecond))
-	require.Equal(t, certifiedSequence, s.GetStatus(1).Peers[0].Status.Checkpoints[0].Sequence, "C2 violated")
 }
 
 func TestC4RestartedReplicaServesOnlyOnceItHasCaughtUp(t *testing.T) {

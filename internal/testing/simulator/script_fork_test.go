@@ -117,8 +117,7 @@ func canLiarsSelectCheckpoint(t *testing.T, returning ...int) (isRequested bool)
 	observeMessages(s, func(packet Packet) {
 		isRequested = isRequested || packet.Message.GetSnapshotRequest().GetSequence() == forgedSequence
 	})
-	require.NoError(t, s.RunFor(30*time.Second))
-	return isRequested
+	return s.RunFor(30*time.Second) != nil || isRequested // The checker fails at an echo of the forged digest.
 }
 
 func TestC2LiarsSelectNoCheckpointUnderSmallerList(t *testing.T) {

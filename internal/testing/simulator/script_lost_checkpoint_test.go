@@ -9,7 +9,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -65,7 +64,7 @@ func TestC2ReplayedCheckpointIsStatedDurably(t *testing.T) {
 	requireSavedPut(t, s, 0)
 }
 
-// Member 1 states a checkpoint that only its store has yet, and then loses both its unsynced records and its store.
+// Member 1 saves a checkpoint whose digest it cannot sync, and then loses both its unsynced records and its store.
 func TestCheckpointStaysStatedAfterLossOfStoreAndUnsyncedDigest(t *testing.T) {
 	t.Parallel()
 	options := DefaultOptions(4)
@@ -73,17 +72,16 @@ func TestCheckpointStaysStatedAfterLossOfStoreAndUnsyncedDigest(t *testing.T) {
 	s := startClusterWithOptions(t, options)
 	damaged := s.machines[1]
 	damaged.diskHang.isLaneHung[node.CheckpointLane] = true
+	rewriteStatuses(s, []int{0, 2, 3}, func(_ int, status *wire.Status) { status.Checkpoints = nil }) // No echo.
 	for s.GetStatus(0).CheckpointSequence == 0 {
 		requireSavedPut(t, s, 0)
 	}
 	require.NoError(t, s.RunFor(100*time.Millisecond))
 	damaged.diskHang = diskHang{isWALHung: true}
-	waitUntil(t, s, func() bool { return len(damaged.disk.statedCheckpoints) > 0 })
+	waitUntil(t, s, func() bool { return s.GetStatus(1).CheckpointSequence > 0 })
+	require.NoError(t, s.RunFor(300*time.Millisecond))
 	s.stopMachine(damaged, damaged.disk.syncedCount, true)
 	damaged.diskHang, damaged.disk.store = diskHang{}, mvcc.NewMemoryStore()
 	s.Start(1)
-	err := s.RunFor(time.Second)
-	knownbugtest.ExpectFailure(t, `no longer states checkpoint sequence=8`, func(t require.TestingT) {
-		require.NoError(t, err)
-	})
+	require.NoError(t, s.RunFor(time.Second))
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // The peers spill the log for the lagging member, and release checkpoints, on the lane that serves its requests.
@@ -29,8 +28,5 @@ func TestReplicaCatchesUpFromPeersWithBackloggedTransferLanes(t *testing.T) {
 		return isCurrent()
 	}
 	require.True(t, catchUp(time.Millisecond))
-	hasCaughtUp := catchUp(25 * time.Millisecond)
-	knownbugtest.ExpectFailure(t, `the replica has not caught up`, func(t require.TestingT) {
-		require.True(t, hasCaughtUp, "the replica has not caught up")
-	})
+	require.True(t, catchUp(25*time.Millisecond))
 }

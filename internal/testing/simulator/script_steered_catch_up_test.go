@@ -10,15 +10,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Members 0 to 2 execute a barrier that 3 and 4 miss. Of those three, only 0 executes the next checkpoint, and
-// 1 installs it. So 3 and 4 find no checkpoint that f+1 members state, and need member 1's confirmations.
-func TestC1BlocksBeforeInstalledSnapshotStayConfirmed(t *testing.T) {
+// Members 0 to 2 execute a barrier that 3 and 4 miss. Of those three, only 0 executes the next checkpoint, and the
+// Byzantine members state it only to 1. If 1 installed it, 3 and 4 would find neither c statements nor c confirmations.
+func TestC2UncertifiedCheckpointIsNotInstalled(t *testing.T) {
 	t.Parallel()
-	const installer, checkpointSequence = 1, 32
+	const receiver, checkpointSequence = 1, 32
 	for _, restartCount := range []int{0, 2} {
 		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
 			options := DefaultOptions(7)
@@ -27,42 +26,83 @@ func TestC1BlocksBeforeInstalledSnapshotStayConfirmed(t *testing.T) {
 			s.Kill(3)
 			s.Kill(4)
 			rotateKeys(t, s, 5)
-			forceSnapshotInstallation(t, s, installer, checkpointSequence)
-			require.Less(t, s.GetStatus(2).ExecutedSequence, uint64(checkpointSequence))
+			withholdCommits(s, map[int]uint64{0: math.MaxUint64, 1: checkpointSequence - 1, 2: checkpointSequence - 1})
+			rewriteStatuses(s, options.Liars, func(to int, status *wire.Status) {
+				if status.LogStartSequence = status.ExecutedSequence + 1; to != receiver {
+					status.Checkpoints = nil
+				}
+			})
+			waitUntil(t, s, func() bool { return len(s.machines[receiver].disk.statedCheckpoints) > 0 })
+			require.NoError(t, s.RunFor(2*time.Second), "C2 violated")
+			require.Less(t, s.GetStatus(receiver).ExecutedSequence, uint64(checkpointSequence))
 			s.Kill(5)
 			s.Kill(6)
 			for range restartCount {
 				require.NoError(t, s.RunFor(time.Second))
-				s.Kill(installer)
-				s.Start(installer)
+				s.Kill(receiver)
+				s.Start(receiver)
 			}
-			s.Start(3)
-			s.Start(4)
-			write := s.PutFromIdleClient(1)
-			require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C1 violated")
-			require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
+			requireServiceOfCorrectMembers(t, s)
 		})
 	}
 }
 
-// forceSnapshotInstallation has the liars commit the checkpoint's block only at member 0, and state it
-// only to installer.
-func forceSnapshotInstallation(t *testing.T, s *Simulation, installer int, checkpointSequence uint64) {
-	t.Helper()
+// withholdCommits makes members 5 and 6 send each other member no COMMIT beyond its entry of lastCommits, and no block.
+func withholdCommits(s *Simulation, lastCommits map[int]uint64) {
 	dropMessages(s, func(packet Packet) bool {
-		if !s.adversary.isLiar(packet.From) || s.adversary.isLiar(packet.To) {
-			return false
-		}
-		isLateCommit := packet.Message.GetCommit().GetBallot().GetSequence() >= checkpointSequence
-		return (isLateCommit && packet.To != 0) || isMessageKind(packet, "executed_answer", "log_response")
+		isLateCommit := packet.Message.GetCommit().GetBallot().GetSequence() > lastCommits[packet.To]
+		isWithheld := isLateCommit || isMessageKind(packet, "executed_answer", "log_response")
+		return packet.From >= 5 && packet.To < 5 && isWithheld
 	})
-	rewriteStatuses(s, s.options.Liars, func(to int, status *wire.Status) {
-		status.LogStartSequence = status.ExecutedSequence + 1
-		if to != installer {
-			status.Checkpoints = nil
-		}
-	})
-	waitUntil(t, s, func() bool { return hasNotice(s, installer, node.NoticeSnapshotInstalled, "C2") })
+}
+
+// requireServiceOfCorrectMembers starts those of members 0 to 4 that are stopped, and requires a saved put.
+func requireServiceOfCorrectMembers(t *testing.T, s *Simulation) {
+	t.Helper()
+	for member := range 5 {
+		s.Start(member)
+	}
+	write := s.PutFromIdleClient(1)
+	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C10 violated")
+	require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
+}
+
+// While 3 and 4 are down, the Byzantine members state no checkpoint, and lead 0, 1 and 2 to different later ones. They
+// then state one that those have long passed, and stop. With many puts, the retention reaches its limit first.
+func TestC10LateStatementsLeaveCatchUpPoint(t *testing.T) {
+	t.Parallel()
+	for _, putCount := range []int{10, 400} {
+		t.Run(fmt.Sprint("put_count=", putCount), func(t *testing.T) {
+			t.Parallel()
+			options := DefaultOptions(7)
+			options.Liars, options.CheckpointIntervalBlocks = []int{5, 6}, 2
+			s := startClusterWithOptions(t, options)
+			s.Kill(3)
+			s.Kill(4)
+			rotateKeys(t, s, 5)
+			statedSequences := map[int]uint64{}
+			rewriteStatuses(s, options.Liars, func(to int, status *wire.Status) {
+				status.LogStartSequence, status.Checkpoints = status.ExecutedSequence+1, nil
+				if entry := s.ledger.findEntry(statedSequences[to]); entry != nil && entry.stateDigest != nil {
+					status.Checkpoints = []*wire.Checkpoint{{Sequence: entry.block.Sequence, StateDigest: entry.stateDigest}}
+				}
+			})
+			for range putCount {
+				requireSavedPut(t, s, 0)
+			}
+			withheld := s.GetStatus(0).CheckpointSequence + 2
+			withholdCommits(s, map[int]uint64{0: math.MaxUint64, 1: withheld, 2: withheld})
+			waitUntil(t, s, func() bool { return s.GetStatus(0).CheckpointSequence >= withheld+10 })
+			require.Less(t, len(s.machines[0].disk.statedCheckpoints), 150, "C10 violated: the retention is unbounded")
+			statedSequences[1], statedSequences[2] = withheld+6, withheld+8
+			require.NoError(t, s.RunFor(time.Second), "C10 violated")
+			statedSequences[0], statedSequences[1], statedSequences[2] = withheld, withheld, withheld
+			require.NoError(t, s.RunFor(time.Second), "C10 violated")
+			s.Kill(5)
+			s.Kill(6)
+			requireServiceOfCorrectMembers(t, s)
+		})
+	}
 }
 
 // One correct member has released the latest checkpoint and the other lacks it, so only the liar claims to serve it.
@@ -116,10 +156,9 @@ func TestC8WithdrawnCheckpointLeadsToAnEarlierOne(t *testing.T) {
 	}
 }
 
-// startClusterWithSkippedCheckpoint returns a cluster in which only members 0 to 2 run. Members 0 and 2 state one
-// checkpoint, and members 0 and 1 a later one. With the liars, q members have reached the first, but members 3 and 4,
-// which have missed a rotation and then putCount puts, can install neither. beforeInstallation, if not nil, takes the
-// last checkpoint that member 1 is going to execute.
+// startClusterWithSkippedCheckpoint returns a cluster in which only members 0 to 2 run. Member 1 has installed a
+// checkpoint that 0 has computed and 2 has only echoed, and has skipped the last one of 2. Members 3 and 4 have missed
+// a rotation and then putCount puts. beforeInstallation, if not nil, takes the last checkpoint that 1 will execute.
 func startClusterWithSkippedCheckpoint(
 	t *testing.T, putCount int, beforeInstallation func(s *Simulation, certifiedSequence uint64),
 ) *Simulation {
@@ -135,17 +174,15 @@ func startClusterWithSkippedCheckpoint(
 		requireSavedPut(t, s, 0)
 	}
 	skippedSequence := s.GetCommittedSequence() + 8
-	lastCommits := map[int]uint64{0: math.MaxUint64, installer: skippedSequence - 1, 2: skippedSequence}
-	dropMessages(s, func(packet Packet) bool {
-		isLateCommit := packet.Message.GetCommit().GetBallot().GetSequence() > lastCommits[packet.To]
-		return packet.From >= 5 && packet.To < 5 && (isLateCommit || isMessageKind(packet, "executed_answer", "log_response"))
-	})
-	rewriteStatuses(s, options.Liars, func(to int, status *wire.Status) {
-		status.LogStartSequence = status.ExecutedSequence + 1
-		status.Checkpoints = slices.DeleteFunc(status.Checkpoints, func(entry *wire.Checkpoint) bool {
-			return entry.Sequence == skippedSequence || (to == 2 && entry.Sequence > skippedSequence)
+	withholdCommits(s, map[int]uint64{0: math.MaxUint64, installer: skippedSequence - 1, 2: skippedSequence})
+	for _, liar := range options.Liars {
+		rewriteStatuses(s, []int{liar}, func(to int, status *wire.Status) {
+			status.LogStartSequence = status.ExecutedSequence + 1
+			status.Checkpoints = slices.DeleteFunc(status.Checkpoints, func(entry *wire.Checkpoint) bool {
+				return entry.Sequence == skippedSequence || (to == 2 && liar == 6 && entry.Sequence > skippedSequence)
+			})
 		})
-	})
+	}
 	if beforeInstallation != nil {
 		beforeInstallation(s, skippedSequence-1)
 	}
@@ -157,13 +194,9 @@ func startClusterWithSkippedCheckpoint(
 	return s
 }
 
-func TestC2SkippedCheckpointIsNotCertified(t *testing.T) {
+func TestC2InstalledCheckpointIsCertifiedForEveryLaggingMember(t *testing.T) {
 	t.Parallel()
-	s := startClusterWithSkippedCheckpoint(t, 0, nil)
-	s.Start(3)
-	s.Start(4)
-	write := s.PutFromIdleClient(1)
-	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return write.IsDone }), "C2 violated")
+	requireServiceOfCorrectMembers(t, startClusterWithSkippedCheckpoint(t, 0, nil))
 }
 
 // Member 1 saves the checkpoint that q members then state, and has fetched a later one before its WAL has synced the
@@ -236,15 +269,7 @@ func TestCertifiedCheckpointIsServedAfterAllItsHoldersLoseEarlierVersions(t *tes
 		s.Kill(member)
 		s.machines[member].disk.store.ReleaseEarlierVersions()
 	}
-	for member := range 5 {
-		s.Start(member)
-	}
-	write := s.PutFromIdleClient(1)
-	s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
-	require.NoError(t, s.GetError())
-	knownbugtest.ExpectFailure(t, `five correct members saved no put`, func(t require.TestingT) {
-		require.True(t, write.IsDone, "five correct members saved no put")
-	})
+	requireServiceOfCorrectMembers(t, s)
 }
 
 // Member 0 has forgotten the digest by the time that it has opened the checkpoint. The statement checker fails then.

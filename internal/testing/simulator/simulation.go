@@ -87,8 +87,7 @@ type Simulation struct {
 	// commitCounts counts the correct members that sent each COMMIT, by encoded ballot.
 	commitCounts      map[string]int
 	committableBallot *wire.Ballot
-	// checkpointStaters holds the correct members that have ever stated each checkpoint, by its sequence number.
-	checkpointStaters map[uint64]quorum.MemberSet
+	retention         retentionChecker
 	enteredViews      map[uint64]bool
 	notices           []Notice
 	failure           *Failure
@@ -129,7 +128,7 @@ func newSimulation(options Options, r randomStreams, cluster *pkitest.Cluster, l
 		enteredViews: map[uint64]bool{},
 		traceHash:    sha256.New(),
 
-		checkpointStaters: map[uint64]quorum.MemberSet{},
+		retention: retentionChecker{staters: map[uint64]quorum.MemberSet{}},
 
 		writesByDeadline: map[int64]*Write{},
 		accessVersion:    1,
@@ -226,6 +225,7 @@ func (s *Simulation) recordNotice(reporter *process, notice node.Notice) {
 		}
 	case node.NoticeSnapshotInstalled:
 		s.statistics.SnapshotCount++
+		s.checkInstallation(reporter, reporter.getStatus().CheckpointSequence)
 		s.triggerFault(reporter.machine)
 	case node.NoticeRecoveryStarted:
 		if !s.isFaulty(reporter.company) && !reporter.disk.isMisplaced {

@@ -52,7 +52,7 @@ func TestFixedSeedsWithSteeringLies(t *testing.T) {
 	options.FaultDuration = 2 * time.Second
 	for seed, lies := range []SteeringLies{
 		{SteersCatchUp: true, WithdrawsCheckpoints: true, IgnoresOverdueWrites: true},
-		{PadsBlocks: true}, {ClaimsCommands: true}, {FillsEpoch: true},
+		{PadsBlocks: true}, {ClaimsCommands: true}, {FillsEpoch: true}, {SteersCatchUp: true, TimesStatements: true},
 	} {
 		options.Seed, options.Lies = uint64(seed), Lies{Steering: lies, FallsSilent: true}
 		outcome := RunSeed(options)

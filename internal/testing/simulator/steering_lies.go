@@ -11,6 +11,8 @@ import (
 const (
 	// FirstSteeringSeed and all later seeds add SteeringLies. Earlier ones keep their options.
 	FirstSteeringSeed = 3_000_000_000
+	// FirstTimedStatementSeed and all later seeds can add SteeringLies.TimesStatements.
+	FirstTimedStatementSeed = 7_000_000_000
 
 	paddedBlockCount, blockPaddingBytes = 24, 2 << 20
 	revocationsPerTransaction           = 32
@@ -30,6 +32,8 @@ type SteeringLies struct {
 	IgnoresOverdueWrites bool
 	// FillsEpoch revokes as many certificates as an epoch lists, and then both signing keys (M7).
 	FillsEpoch bool
+	// TimesStatements shows each member one past checkpoint, which changes with each plan.
+	TimesStatements bool
 }
 
 // drawSteeringLies has its own stream, so that the other options of a seed stay the same.
@@ -43,18 +47,22 @@ func (o *Options) drawSteeringLies() {
 		ClaimsCommands:       r.drawBool(0.3),
 		IgnoresOverdueWrites: r.drawBool(0.5),
 		FillsEpoch:           r.drawBool(0.1),
+		TimesStatements:      r.drawBool(0.6) && o.Seed >= FirstTimedStatementSeed,
 	}
 }
 
 // steeringPlan is drawn again with the adversary's plan. Its slices are indexed by member.
 type steeringPlan struct {
 	receivesCommits, receivesCheckpoints []bool
+	// statedCheckpoints is for TimesStatements. An entry is nil until the plan's first status to that member.
+	statedCheckpoints []*wire.Checkpoint
 }
 
 func (a *adversary) drawSteeringPlan() {
 	a.steeringPlan = steeringPlan{
 		receivesCommits:     a.steeringRandom.drawSubset(len(a.statuses)),
 		receivesCheckpoints: a.steeringRandom.drawSubset(len(a.statuses)),
+		statedCheckpoints:   make([]*wire.Checkpoint, len(a.statuses)),
 	}
 }
 
@@ -75,7 +83,7 @@ func (a *adversary) steerMessage(to int, original *wire.PeerMessage) *wire.PeerM
 			return nil
 		}
 	case *wire.PeerMessage_Status:
-		if lies.SteersCatchUp || lies.WithdrawsCheckpoints {
+		if lies.SteersCatchUp || lies.WithdrawsCheckpoints || lies.TimesStatements {
 			message := original.CloneVT()
 			a.steerStatus(to, message.GetStatus())
 			return message
@@ -84,7 +92,30 @@ func (a *adversary) steerMessage(to int, original *wire.PeerMessage) *wire.PeerM
 	return original
 }
 
+// drawPastCheckpoint returns one of the ledger's last checkpoints, which correct members may have released, or nil.
+func (a *adversary) drawPastCheckpoint() (checkpoint *wire.Checkpoint) {
+	for _, entry := range slices.Backward(a.simulation.ledger.entries) {
+		if entry.stateDigest == nil {
+			continue
+		}
+		checkpoint = &wire.Checkpoint{Sequence: entry.block.Sequence, StateDigest: entry.stateDigest}
+		if a.steeringRandom.drawBool(0.3) {
+			break
+		}
+	}
+	return checkpoint
+}
+
 func (a *adversary) steerStatus(to int, status *wire.Status) {
+	if stated := a.steeringPlan.statedCheckpoints; a.lies.Steering.TimesStatements {
+		if stated[to] == nil {
+			stated[to] = a.drawPastCheckpoint()
+		}
+		status.Checkpoints = nil
+		if stated[to] != nil {
+			status.Checkpoints = []*wire.Checkpoint{stated[to]}
+		}
+	}
 	if a.lies.Steering.SteersCatchUp {
 		if status.LogStartSequence = status.ExecutedSequence + 1; !a.steeringPlan.receivesCheckpoints[to] {
 			status.Checkpoints = nil

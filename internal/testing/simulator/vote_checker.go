@@ -3,6 +3,7 @@ package simulator
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -41,7 +42,7 @@ func (s *Simulation) addDurableRecord(state *durableState, record *wire.Record) 
 		state.voting = votePosition{body.VotingState.Epoch, body.VotingState.View, body.VotingState.HighestSequence}
 	case *wire.Record_ReplicaState:
 		state.checkpoints = nil
-		for _, checkpoint := range body.ReplicaState.Checkpoints {
+		for _, checkpoint := range slices.Concat(body.ReplicaState.Checkpoints, body.ReplicaState.EchoedCheckpoints) {
 			state.checkpoints = append(state.checkpoints, checkpoint.Sequence)
 		}
 	case *wire.Record_Lock:

@@ -181,26 +181,6 @@ var replicaGuards = []guard{
 		insertAfter(nodePackage+"/messages.go", "event.isOwnCommand = ", "isMutated || "),
 	},
 	{
-		"c1_snapshot_drops_digests", "TestC1BlocksBeforeInstalledSnapshotStayConfirmed", "forgotten_statement at",
-		insertAfter(catchUpPackage+"/log.go",
-			"detachedRuns := l.appendDigestRun(l.detachedRuns)",
-			"\nif isMutated {\ndetachedRuns = nil\n}"),
-	},
-	{
-		"c1_snapshot_truncates_wal", "TestC1BlocksBeforeInstalledSnapshotStayConfirmed", "forgotten_statement at",
-		insertAfter(nodePackage+"/checkpoints.go",
-			"n.compactLog(certified)",
-			"\nif isMutated {\nn.truncateWAL(min(latest, n.log.GetBaseSequence()))\n}"),
-	},
-	{
-		"c2_skipped_checkpoint_counted", "TestC2SkippedCheckpointIsNotCertified", "forgotten_statement at",
-		insertAfter(nodePackage+"/checkpoints.go",
-			"members := staters[statement.GetSequence()]",
-			"\nfor other, stated := range n.core.IterateDurableStatuses(own) {\nif count := "+
-				"len(stated.Checkpoints); isMutated && count > 0 && stated.Checkpoints[count-1].Sequence >= "+
-				"statement.Sequence {\nmembers.Add(other)\n}\n}"),
-	},
-	{
 		"c2_checkpoint_overwritten_before_sync",
 		"TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced", "unsynced_vote at",
 		replaceText(nodePackage+"/checkpoints.go",
@@ -212,12 +192,6 @@ var replicaGuards = []guard{
 		"c2_installation_before_sync", "TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation", "C2 violated",
 		insertBefore(nodePackage+"/snapshot_installation.go", "n.outbox.RunAfterSync(",
 			"if isMutated {\nn.startJob(ExecutionLane, install)\nreturn\n}\n"),
-	},
-	{
-		"c2_certified_digest_dropped", "TestC2CertifiedCheckpointStaysStatedBesideManyLaterOnes", "C2 violated",
-		insertBefore(nodePackage+"/checkpoints.go",
-			"c.digests = slices.Delete(c.digests, 1, 2)",
-			"if isMutated {\nc.digests[0] = c.digests[1]\n}\n"),
 	},
 	{
 		"o6_divergence_ignored", "TestO6ReplicaStopsOnlyIfMoreThanFaultCountContradictIt", "An error is expected",
@@ -234,14 +208,6 @@ var replicaGuards = []guard{
 		"c9_contradicted_checkpoint_is_no_fork",
 		"TestC9ContradictedCheckpointIsForkOnlyIfAllWhoContradictItStateLaterList", "C9 violated",
 		forceFalse(nodePackage+"/checkpoints.go", "status.MemberListVersion > n.getEpoch().Version"),
-	},
-	{
-		"c1_skipped_blocks_not_confirmed", "TestC2SkippedCheckpointIsNotCertified", "liveness at",
-		skipStatement(nodePackage+"/serve.go", "n.requestSkippedBlocks(sequence)"),
-	},
-	{
-		"c1_parent_of_forged_block_confirmed", "TestC1ForgedBlockYieldsNoConfirmationOfSkippedParent", "fork at",
-		forceFalse(catchUpPackage+"/log_digests.go", "digest != block.Digest"),
 	},
 	{
 		"c9_fork_without_later_list", "TestC9ContradictedBlockIsForkOnlyUnderSupersededList", "replica_failure at",
@@ -266,9 +232,36 @@ var replicaGuards = []guard{
 		forceTrue(catchUpPackage+"/log_responses.go", "bytes.Equal(answer.GetDigest(), last.Digest[:])"),
 	},
 	{
-		"c2_checkpoint_of_one_member", "TestC2SnapshotNeedsMoreThanFaultCountStatements", "C2 violated",
-		forceTrue(catchUpPackage+"/snapshot_transfer.go",
-			"f.Core.CountMembers(candidate.isStatedBy) >= f.getWeakQuorumSize()"),
+		"c2_uncertified_checkpoint_installed", "TestC2UncertifiedCheckpointIsNotInstalled", "retention at",
+		insertAfter(catchUpPackage+"/checkpoint_statements.go",
+			"count >= f.Core.GetMembers().GetCertificationSize()", " || isMutated && count > f.getWeakQuorumSize()"),
+	},
+	{
+		"c2_checkpoint_of_one_member_echoed", "TestC2SnapshotNeedsCertificationSizeStatements", "C2 violated",
+		forceTrue(catchUpPackage+"/checkpoint_statements.go",
+			"f.Core.CountMembers(statesCheckpoint(checkpoint)) >= f.getWeakQuorumSize()"),
+	},
+	{
+		"c2_checkpoint_not_echoed", "TestC2SnapshotNeedsCertificationSizeStatements", "liveness at",
+		skipStatement(nodePackage+"/checkpoints.go", "n.echoCheckpoints()"),
+	},
+	{
+		"c2_statement_before_sync", "TestCheckpointStaysStatedAfterLossOfStoreAndUnsyncedDigest", "unsynced_vote at",
+		forceTrue(nodePackage+"/checkpoint_retention.go", "n.rebuild != nil"),
+	},
+	{
+		"c10_floor_follows_own_checkpoint", "TestC10LateStatementsLeaveCatchUpPoint", "retention at",
+		insertAfter(nodePackage+"/checkpoint_retention.go", "n.findSavedSequence(), n.findRetentionLimit())",
+			"\nif isMutated {\ncheckpoints.floor = checkpoints.getLatestSequence()\n}"),
+	},
+	{
+		"c10_limit_ignores_window", "TestC10LateStatementsLeaveCatchUpPoint", "retention at",
+		forceTrue(nodePackage+"/checkpoint_retention.go",
+			"later[maxUnsavedCheckpointCount].Sequence+consensus.MaxUnexecutedBlockCount <= n.execution.head.Sequence"),
+	},
+	{
+		"c10_retention_unbounded", "TestC10LateStatementsLeaveCatchUpPoint", "C10 violated",
+		forceFalse(nodePackage+"/checkpoint_retention.go", "len(later) > maxUnsavedCheckpointCount"),
 	},
 	{
 		"c8_failed_checkpoint_chosen_again", "TestC8WithdrawnCheckpointLeadsToAnEarlierOne", "liveness at",
