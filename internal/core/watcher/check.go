@@ -11,13 +11,15 @@ import (
 )
 
 const (
-	// CheckInterval is the period of the check that needs no hint. An outage is reported within it plus the check's
-	// timeout and ReadTimeout.
+	// CheckInterval is the period of the check that needs no hint. An outage is reported within it plus
+	// maxStartDelay, the check's timeout and ReadTimeout.
 	CheckInterval   = 5 * time.Second
 	MinCheckTimeout = 500 * time.Millisecond
 	// An inconclusive check is repeated once, after half of maxRepetitionDelay or more. That outlasts a subscription
 	// in transit, or a change that only some members have executed.
 	maxRepetitionDelay = 500 * time.Millisecond
+	// A check waits for up to maxStartDelay while new watches start, because the members lack some subscriptions.
+	maxStartDelay = 2 * time.Second
 	// maxUncheckedTime without a quorum for a check is an outage, even if reads have one.
 	maxUncheckedTime = 3 * CheckInterval
 )
@@ -79,13 +81,17 @@ func (s *Set) startDueCheck() {
 	if checks.nextTime.IsZero() { // Hosts that start together must not check together.
 		checks.nextTime, checks.answerTime = s.now.Add(time.Duration(s.random.Int64N(int64(CheckInterval)))), s.now
 	}
+	var delay time.Duration
+	if s.reads.isStarting {
+		delay = maxStartDelay
+	}
 	switch {
 	case checks.isOpen:
-	case s.isDue(checks.nextTime):
+	case s.isDue(checks.nextTime.Add(delay)):
 		checks.nextTime = s.now.Add(quorum.AlignPollDelay(s.now, CheckInterval))
 		s.forgetHints() // The check covers the true ones, and a false one must not last.
 		s.startCheck(false)
-	case !checks.repetitionTime.IsZero() && s.isDue(checks.repetitionTime):
+	case !checks.repetitionTime.IsZero() && s.isDue(checks.repetitionTime.Add(delay)):
 		s.startCheck(true)
 	}
 }

@@ -39,6 +39,18 @@ func TestH3WatchesOfChangesShareTheirSubscription(t *testing.T) {
 	require.Equal(t, messageCounts{requests: 1}, f.counts)
 }
 
+func TestH3CheckWaitsForSubscriptionsInTransit(t *testing.T) {
+	f, _ := startIdleHost(t, 100)
+	f.runFor(f.deadline.Sub(f.now) - time.Millisecond)
+	f.holdsRequests = true
+	f.addValueWatches(1)
+	f.runFor(maxStartDelay / 2)
+	require.Zero(t, f.counts.checks)
+	f.releaseRequests()
+	f.runFor(time.Second)
+	require.Equal(t, messageCounts{requests: 1, gets: 1, checks: 1}, f.counts)
+}
+
 func TestH1AllThatIsHintedIsReadInOneRequest(t *testing.T) {
 	f, watches := startIdleHost(t, 100)
 	changeWatch := f.addChangeWatch(buildKey(0))
