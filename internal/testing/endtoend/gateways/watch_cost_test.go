@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -32,18 +31,16 @@ func TestH3WatchStartsWithOneReadAndCostsAKibibyte(t *testing.T) {
 	endtoend.PutValue(t, session, "org1/default/other", nil)
 	initialBytes, initialReadCount := measureHeapBytes(), session.GetClient().GetStatistics().ReadCount
 	watchers := make([]*client.SecretWatcher, watchCount)
-	for index := range watchers {
-		var err error
-		watchers[index], err = session.WatchSecret(ctx, fmt.Sprintf("org1/default/%032d", index))
-		require.NoError(t, err)
-	}
 	const callerCount = 100
 	var callers sync.WaitGroup
-	for part := range slices.Chunk(watchers, watchCount/callerCount) {
+	for caller := range callerCount {
 		callers.Go(func() {
-			for _, watcher := range part {
-				_, err := watcher.Next(ctx)
-				assert.ErrorIs(t, err, client.ErrNotFound)
+			for index := caller; index < watchCount; index += callerCount {
+				watcher, err := session.WatchSecret(ctx, fmt.Sprintf("org1/default/%032d", index))
+				if watchers[index] = watcher; assert.NoError(t, err) {
+					_, err = watcher.Next(ctx)
+					assert.ErrorIs(t, err, client.ErrNotFound)
+				}
 			}
 		})
 	}
