@@ -28,3 +28,5 @@ Subscriptions and snapshots. [The main index](../README.md) lists the key decisi
 | [1417-pending-read-of-a-secret-watcher](1417-pending-read-of-a-secret-watcher.md) | A SecretWatcher's read ignored outages and Close |
 | [1419-watches-behind-lists](1419-watches-behind-lists.md) | Open: lists of many sessions delay a host's watches |
 | [1595-watches-behind-lists](1595-watches-behind-lists.md) | Skipped lists overtook the reads of watches |
+| [2480-a-core-for-watches](2480-a-core-for-watches.md) | A core for a host's watches: bulk starts, shared cursors and gaps |
+| [2481-subscriptions-without-pointers](2481-subscriptions-without-pointers.md) | Subscriptions without pointers, and checks of only those that changed |

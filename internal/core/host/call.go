@@ -11,8 +11,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// A watch check waits for up to maxCheckDelay for the next request, if the host has sent one within that time (H2).
-const maxCheckDelay = 300 * time.Millisecond
+// MaxCheckDelay is how long a watch check waits for the next request, if the host has sent one within that time (H2).
+const MaxCheckDelay = 300 * time.Millisecond
 
 var errUnreachable = errors.New("the gateway has no link to the member")
 
@@ -73,8 +73,8 @@ func (h *Host) prepareCalls(b *batch) bool {
 	if b.control.WatchCheck == nil {
 		return true
 	}
-	isBusy := b.startTime.Sub(h.lanes[gets].sendTime) < maxCheckDelay
-	return !h.hasUnsentChanges() && (!isBusy || h.isDue(b.startTime.Add(maxCheckDelay)))
+	isBusy := b.startTime.Sub(h.lanes[gets].sendTime) < MaxCheckDelay
+	return !h.hasUnsentChanges() && (!isBusy || h.isDue(b.startTime.Add(MaxCheckDelay)))
 }
 
 // prepareSingleCall starts one handshake on each gateway for a member without a channel. Those are part of the call's
@@ -240,7 +240,7 @@ func (h *Host) handleCallNotice(b *batch, r *request, member int, message *wire.
 		h.recordDecision(b, r, 0)
 	}
 	if status := message.WatchStatus; status != nil && !status.HasEqualSet {
-		if b.subscriptionVersion == h.sessions.subscriptionVersion {
+		if b.subscriptionVersion == h.sessions.subscriptionVersion && h.sessions.firstReadCount == 0 {
 			h.scheduleRepair(member)
 		}
 	}

@@ -49,19 +49,42 @@ func (j *controlJob) isEmpty() bool {
 
 // Subscribe asks every member for hints, also after a repair or a renewal.
 func (h *Host) Subscribe(now time.Time, subscription Subscription) {
+	if h.now = now; h.addSubscription(subscription) {
+		h.sessions.changes.subscriptions = append(h.sessions.changes.subscriptions, subscription.ID)
+	}
+}
+
+// addSubscription records a subscription for repairs, and reports that it is new.
+func (h *Host) addSubscription(subscription Subscription) bool {
 	set := &h.sessions
-	if h.now = now; subscription.Session.isClosed {
-		return
+	if _, isKnown := set.subscriptions[subscription.ID]; isKnown || subscription.Session.isClosed {
+		return false
 	}
 	if set.subscriptions == nil {
 		set.subscriptions = map[uint32]Subscription{}
 	}
-	if _, isKnown := set.subscriptions[subscription.ID]; !isKnown {
-		subscription.Session.subscriptionCount++
-		set.subscriptionVersion++
-		set.subscriptions[subscription.ID] = subscription
-		set.changes.subscriptions = append(set.changes.subscriptions, subscription.ID)
+	subscription.Session.subscriptionCount++
+	set.subscriptionVersion++
+	set.subscriptions[subscription.ID] = subscription
+	return true
+}
+
+// endFirstRead has the read's subscription sent alone, unless a quorum has answered the request that carried it.
+func (h *Host) endFirstRead(read *Read) {
+	set := &h.sessions
+	set.firstReadCount--
+	set.subscriptionVersion++
+	if read.Epoch == nil {
+		set.changes.subscriptions = append(set.changes.subscriptions, read.Subscription.ID)
 	}
+}
+
+func (e *encoder) addSubscription(s *Subscription) {
+	message := &wire.Subscribe{
+		Subscription: s.ID, Session: s.Session.credential.number, KeyOrPrefix: s.KeyOrPrefix, FromSequence: s.FromSequence,
+	}
+	e.control.Subscriptions = append(e.control.Subscriptions, message)
+	e.subscriptionBytes += message.SizeVT()
 }
 
 // Unsubscribe undoes Subscribe.
@@ -191,16 +214,13 @@ func (h *Host) sendControlRequest(job *controlJob, members quorum.MemberSet) {
 
 func (h *Host) encodeSubscriptions(e *encoder, job *controlJob, members quorum.MemberSet) {
 	e.control.ReplacesSubscriptions, job.replacesSubscriptions = job.replacesSubscriptions, false
-	for byteCount := 0; len(job.subscriptions) > 0 && byteCount < fullSubscriptionBytes; {
+	for len(job.subscriptions) > 0 && e.subscriptionBytes < fullSubscriptionBytes {
 		if s, isKnown := h.sessions.subscriptions[job.subscriptions[0]]; isKnown {
 			// A repair has sent the proofs before.
 			if !job.isRepair && !h.proveSession(e, s.Session, members, false) {
 				return
 			}
-			message := &wire.Subscribe{
-				Subscription: s.ID, Session: s.Session.credential.number, KeyOrPrefix: s.KeyOrPrefix, FromSequence: s.FromSequence,
-			}
-			e.control.Subscriptions, byteCount = append(e.control.Subscriptions, message), byteCount+message.SizeVT()
+			e.addSubscription(&s)
 		}
 		job.subscriptions = job.subscriptions[1:]
 	}

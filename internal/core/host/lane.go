@@ -20,6 +20,8 @@ const (
 	keyChecks
 	// watchReads read the changes of running watches.
 	watchReads
+	// firstReads are the gets that carry the subscriptions of new watches (H3).
+	firstReads
 	// bulkReads are all other reads, and the gets of a session whose last value was large.
 	bulkReads
 	// calls has no queue, because a call shares no request with another caller's.
@@ -39,6 +41,7 @@ var laneLimits = [laneKindCount]struct {
 	gets:          {wire.RequestClass_REQUEST_CLASS_READ, 2, 16},
 	keyChecks:     {wire.RequestClass_REQUEST_CLASS_WRITE, 2, 16},
 	watchReads:    {wire.RequestClass_REQUEST_CLASS_READ, 4, 4},
+	firstReads:    {wire.RequestClass_REQUEST_CLASS_BULK, 2, 2},
 	bulkReads:     {wire.RequestClass_REQUEST_CLASS_BULK, 4, 4},
 	calls:         {class: wire.RequestClass_REQUEST_CLASS_SESSION},
 	companyWrites: {wire.RequestClass_REQUEST_CLASS_WRITE, 4, 16},

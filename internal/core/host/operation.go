@@ -91,6 +91,9 @@ func (h *Host) Cancel(o *Operation) {
 	o.detach()
 	o.isDone = true
 	h.operationCount--
+	if o.read != nil && o.read.Subscription != nil {
+		h.endFirstRead(o.read)
+	}
 	if o.write != nil {
 		h.writes.EndWrite(&o.write.Write)
 	}

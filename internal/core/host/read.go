@@ -26,6 +26,8 @@ type Read struct {
 	Message wire.Read
 	// WatchSessions holds the session of each of Message.WatchReads.
 	WatchSessions []*Session
+	// Subscription, if set, is made as by Subscribe. It travels with the read, and so is repeated with it.
+	Subscription *Subscription
 
 	// These are set at the completion, unless Err is. Result is an encoded wire.QueryResult that retains nothing else.
 	Result     []byte
@@ -39,6 +41,10 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	h.now = now
 	kind, query := bulkReads, read.Message.Query
 	switch waitingGets := h.lanes[gets]; {
+	case read.Subscription != nil:
+		kind = firstReads
+		h.addSubscription(*read.Subscription)
+		h.sessions.firstReadCount++
 	case query == nil:
 		kind = watchReads
 	case query.GetGet() != nil && !session.hasLargeValues:
@@ -80,6 +86,9 @@ func (h *Host) encodeReads(e *encoder, b *batch, r *request) {
 		message.Session = o.session.credential.number
 		for index, session := range o.read.WatchSessions {
 			message.WatchReads[index].Session = session.credential.number
+		}
+		if o.read.Subscription != nil {
+			e.addSubscription(o.read.Subscription)
 		}
 		e.reads, r.slots = wire.AppendPacked(e.reads, message), append(r.slots, uint8(slot))
 		e.content.MinSequence = max(e.content.MinSequence, message.ThroughSequence)

@@ -59,7 +59,9 @@ type encoder struct {
 	control wire.RequestControl
 	request wire.HostRequest
 	// proofBytes is the size of control.Sessions.
-	proofBytes                  int
+	proofBytes int
+	// subscriptionBytes is the size of control.Subscriptions.
+	subscriptionBytes           int
 	reads, encoded, credentials []byte
 }
 
@@ -108,10 +110,10 @@ func (h *Host) sendRequest(b *batch, r *request, connection *Connection) {
 	if b.isBacklog {
 		e.content.Class = wire.RequestClass_REQUEST_CLASS_BULK
 	}
-	r.byteCount = len(e.content.Reads) + len(e.content.Write) + e.proofBytes
+	r.byteCount = len(e.content.Reads) + len(e.content.Write) + e.proofBytes + e.subscriptionBytes
 	if r.byteCount > maxAnonymousBytes && !h.hasQuorum(h.channels.authenticated&r.members) {
 		e.content.Reads, e.content.Write, r.byteCount, r.isPrelude = nil, nil, e.proofBytes, true
-		e.content.Class = wire.RequestClass_REQUEST_CLASS_SESSION
+		e.content.Class, e.control.Subscriptions = wire.RequestClass_REQUEST_CLASS_SESSION, nil
 	}
 	check := h.attachWatchCheck(e, b, r)
 	h.encodeRequest(e, r)

@@ -60,6 +60,8 @@ type sessionSet struct {
 	subscriptions map[uint32]Subscription
 	// subscriptionVersion counts the changes of subscriptions.
 	subscriptionVersion uint64
+	// firstReadCount reads that carry a subscription are open.
+	firstReadCount int
 
 	changes            controlJob
 	closedSessions     []uint32

@@ -5,7 +5,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Request is subscriptions and reads that should travel together. Either may be absent.
+// Request is subscriptions and reads that should travel together. If it has both, they correspond by index.
 type Request struct {
 	Subscriptions []Subscription
 	Reads         []*Read

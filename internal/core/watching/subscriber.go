@@ -1,7 +1,6 @@
 package watching
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -68,21 +67,6 @@ func (t *Tracker) NewSubscriber(connection Connection) *Subscriber {
 		quota: accounting.Quota{Limit: maxSubscriptionBytesPerConnection, Parent: connection.GetSubscriptionQuota()},
 		pacer: quorum.Pacer{BurstCount: hintBurstCount},
 	}
-}
-
-// ApplyControl applies the subscriptions of a request, whose sessions are open by now. It adds as many as it can, and
-// returns the reason for the first refusal.
-func (s *Subscriber) ApplyControl(control *wire.RequestControl, now time.Time) (err error) {
-	if control.ReplacesSubscriptions {
-		s.UnsubscribeAll()
-	}
-	for _, request := range control.Subscriptions {
-		err = cmp.Or(err, s.Subscribe(request, now))
-	}
-	for _, id := range control.EndedSubscriptions {
-		s.Unsubscribe(id)
-	}
-	return err
 }
 
 // Subscribe returns the reason for a refusal. A known number replaces the earlier subscription.

@@ -22,11 +22,13 @@ func TestR6NewSubscriptionGetsAHintOnlyForAChangeSinceItsCursor(t *testing.T) {
 	f.executeBlock(node.Changes{})
 	f.runRound()
 	host := f.addHost()
-	require.NoError(t, host.subscriber.ApplyControl(&wire.RequestControl{Subscriptions: []*wire.Subscribe{
+	for _, request := range []*wire.Subscribe{
 		{Subscription: 0, KeyOrPrefix: testKey, FromSequence: 12},
 		{Subscription: 1, KeyOrPrefix: testKey + "2", FromSequence: 12},
 		{Subscription: 2, KeyOrPrefix: testKey + "3", FromSequence: 10}, // That block was skipped.
-	}}, f.now))
+	} {
+		require.NoError(t, host.subscriber.Subscribe(request, f.now))
+	}
 	f.runRound()
 	require.ElementsMatch(t, []uint32{1, 2}, host.lastHints.Subscriptions)
 	host.setDigest = quorum.ComputeWatchSetDigest([]uint32{0, 1, 2})
@@ -93,16 +95,15 @@ func TestR6RandomOperationsHideNoChangeAndLeaveNoRecord(t *testing.T) {
 		switch random.IntN(9) {
 		case 0, 1:
 			request := &wire.Subscribe{Subscription: id, Session: id % 3, KeyOrPrefix: drawKey(), FromSequence: from}
-			control := &wire.RequestControl{
-				ReplacesSubscriptions: random.IntN(30) == 0, Subscriptions: []*wire.Subscribe{request},
-				EndedSubscriptions: []uint32{random.Uint32N(24)},
-			}
-			require.NoError(t, host.subscriber.ApplyControl(control, f.now))
-			if control.ReplacesSubscriptions {
+			if random.IntN(30) == 0 {
+				host.subscriber.UnsubscribeAll()
 				clear(keys[index])
 			}
+			require.NoError(t, host.subscriber.Subscribe(request, f.now))
 			keys[index][id] = request.KeyOrPrefix
-			delete(keys[index], control.EndedSubscriptions[0])
+			endedID := random.Uint32N(24)
+			host.subscriber.Unsubscribe(endedID)
+			delete(keys[index], endedID)
 		case 2:
 			host.subscriber.MoveSession(id%3, random.Uint32N(3), &host.identity)
 		case 3, 4:

@@ -27,9 +27,9 @@ type driver interface {
 
 	// read returns the answer of a quorum (R3). It returns ErrNoQuorum with DescribeContextEnd when ctx ends.
 	read(ctx context.Context, request readRequest) (encodedResult, error)
-	// readAll makes the subscriptions and starts all reads in one step, so that they can share a request. It returns
+	// readAll starts all reads in one step, so that they can share a request. It returns
 	// once every read has a result or an error, which is ErrNoQuorum for those that the end of ctx has canceled.
-	readAll(ctx context.Context, subscriptions []subscription, requests []readRequest) []readOutcome
+	readAll(ctx context.Context, requests []readRequest) []readOutcome
 	// write returns the errors that Session.Write documents.
 	write(ctx context.Context, session *Session, request writeRequest) (WriteOutcome, error)
 	// probe reads the head from every member. It returns hostapi.ErrProbeUnsettled when ctx ends.
@@ -70,6 +70,8 @@ type readRequest struct {
 	watchSessions []*Session
 	// isBackground marks a read that the host never refuses for its own overload.
 	isBackground bool
+	// subscription, if set, is made as by driver.subscribe, in the same request if the path allows.
+	subscription *subscription
 }
 
 type encodedResult struct {

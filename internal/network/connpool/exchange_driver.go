@@ -137,17 +137,17 @@ func (d *exchangeDriver) closeSession(session *Session) {
 }
 
 func (d *exchangeDriver) subscribe(subscriptions []subscription) {
-	d.changeCore(func(now time.Time) { d.startSubscriptions(now, subscriptions) })
+	d.changeCore(func(now time.Time) {
+		for index := 0; index < len(subscriptions) && d.lifetime.Err() == nil; index++ {
+			d.core.Subscribe(now, convertHostSubscription(subscriptions[index]))
+		}
+	})
 }
 
-// startSubscriptions requires the mutex.
-func (d *exchangeDriver) startSubscriptions(now time.Time, subscriptions []subscription) {
-	for index := 0; index < len(subscriptions) && d.lifetime.Err() == nil; index++ {
-		added := &subscriptions[index]
-		d.core.Subscribe(now, host.Subscription{
-			Session: getHostSession(added.session), ID: added.id,
-			KeyOrPrefix: added.keyOrPrefix, FromSequence: added.fromSequence,
-		})
+func convertHostSubscription(added subscription) host.Subscription {
+	return host.Subscription{
+		Session: getHostSession(added.session), ID: added.id, KeyOrPrefix: added.keyOrPrefix,
+		FromSequence: added.fromSequence,
 	}
 }
 

@@ -22,6 +22,9 @@ func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read
 	for _, session := range request.watchSessions {
 		read.WatchSessions = append(read.WatchSessions, getHostSession(session))
 	}
+	if request.subscription != nil {
+		read.Subscription = new(convertHostSubscription(*request.subscription))
+	}
 	read.Owner = owner
 	read.CallerDeadline, _ = owner.ctx.Deadline()
 	d.core.StartRead(now, getHostSession(request.session), read, request.isBackground)
@@ -55,14 +58,11 @@ func (d *exchangeDriver) read(ctx context.Context, request readRequest) (encoded
 	return getEncodedResult(read), read.Err
 }
 
-func (d *exchangeDriver) readAll(
-	ctx context.Context, subscriptions []subscription, requests []readRequest,
-) []readOutcome {
+func (d *exchangeDriver) readAll(ctx context.Context, requests []readRequest) []readOutcome {
 	reads, outcomes, owner := make([]host.Read, len(requests)), make([]readOutcome, len(requests)), acquireWaiter(ctx)
 	defer owner.release()
 	owner.pendingCount = 0
 	now := d.lockHost()
-	d.startSubscriptions(now, subscriptions)
 	for index := range requests {
 		if reads[index].Err = requests[index].session.CheckOpen(); reads[index].Err == nil {
 			owner.pendingCount++

@@ -32,7 +32,7 @@ func (s *Session) ReadAll(ctx context.Context, queries []*wire.Query) (results [
 	for index, query := range queries {
 		requests[index] = readRequest{session: s, query: query}
 	}
-	for index, outcome := range s.pool.driver.readAll(ctx, nil, requests) {
+	for index, outcome := range s.pool.driver.readAll(ctx, requests) {
 		if results[index], err = s.pool.decodeRead(outcome.encodedResult, outcome.err); err != nil {
 			break
 		}

@@ -48,20 +48,18 @@ func (d *streamDriver) cancelRead(ctx context.Context, read *clientcore.Read) er
 		ErrNoQuorum, DescribeContextEnd(ctx), matchCount, d.host.DescribeMembers())
 }
 
-func (d *streamDriver) readAll(
-	ctx context.Context, subscriptions []subscription, requests []readRequest,
-) []readOutcome {
+func (d *streamDriver) readAll(ctx context.Context, requests []readRequest) []readOutcome {
 	reads, outcomes := make([]*clientcore.Read, len(requests)), make([]readOutcome, len(requests))
 	owner := acquireWaiter(ctx)
 	defer owner.release()
 	owner.pendingCount = 0
 	deadline, _ := ctx.Deadline()
 	now := d.lockHost()
-	if d.lifetime.Err() == nil {
-		d.startSubscriptions(now, subscriptions)
-	}
 	for index, request := range requests {
 		if outcomes[index].err = request.session.CheckOpen(); outcomes[index].err == nil {
+			if request.subscription != nil {
+				d.startSubscriptions(now, []subscription{*request.subscription})
+			}
 			read := newStreamRead(request)
 			reads[index], read.Owner, read.CallerDeadline = read, owner, deadline
 			owner.pendingCount++

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
+	"github.com/rivenmoor/heptad/internal/core/host"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/core/watcher"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -98,13 +100,16 @@ func (s *watchSet) runRequest(request *watcher.Request) {
 	}
 	for index, read := range request.Reads {
 		reads[index] = convertWatchRead(read)
+		if len(subscriptions) > 0 {
+			reads[index].subscription = &subscriptions[index]
+		}
 	}
 	if len(reads) == 0 {
 		s.pool.driver.subscribe(subscriptions)
 	} else {
 		ctx, cancel := s.pool.withTransferTimeout(context.Background(), watcher.ReadTimeout)
 		defer cancel()
-		for index, outcome := range s.pool.driver.readAll(ctx, subscriptions, reads) {
+		for index, outcome := range s.pool.driver.readAll(ctx, reads) {
 			request.Reads[index].Outcome = convertOutcome(s.pool.decodeRead(outcome.encodedResult, outcome.err))
 		}
 	}
@@ -118,7 +123,11 @@ func convertOutcome(answer ReadResult, err error) watcher.Outcome {
 }
 
 func (s *watchSet) runCheck(check *watcher.Check) {
-	ctx, cancel := context.WithTimeout(s.pool.lifetime, check.Timeout)
+	timeout := check.Timeout
+	if buildinfo.UsesExchange {
+		timeout += host.MaxCheckDelay
+	}
+	ctx, cancel := context.WithTimeout(s.pool.lifetime, timeout)
 	defer cancel()
 	for reply := range s.pool.driver.checkWatches(ctx, check.Members, check.Message) {
 		s.mutex.Lock()
