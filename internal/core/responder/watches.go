@@ -108,7 +108,8 @@ func (c *Channel) takeCheck(number uint64) (r *request, hintCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := slices.IndexFunc(c.checks, func(other *request) bool { return other.content.Number == number })
-	r, c.checks = c.checks[index], slices.Delete(c.checks, index, index+1)
+	r = c.checks[index]
+	c.checks = slices.Delete(c.checks, index, index+1)
 	return r, c.hintCount
 }
 
