@@ -46,7 +46,8 @@ func buildSecretHolders(t *testing.T, secret []byte) []any {
 		pki.KeyPair{PrivateKey: privateKey}, root, p256Signer, membership.Credential{Signer: signature.NewEd25519Signer(privateKey)},
 		envelope.DataKey(secret), wrappingKey, envelope.PrivateWrappingKeys{wrappingKey}, resumptionKey, datadir.SigningKey{PrivateKey: privateKey},
 		issuerapi.Enrollment{Token: string(secret)}, issuerapi.UnwrapResult{Key: envelope.DataKey(secret)},
-		secretfile.Entry{Value: secret}, importexport.VaultSource{Token: string(secret)},
+		secretfile.Entry{Value: secret}, importexport.VaultClient{Token: string(secret)},
+		importexport.VaultSource{VaultClient: &importexport.VaultClient{Token: string(secret)}},
 	}
 }
 

@@ -45,6 +45,8 @@ To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load 
 	flags.StringVar(&agentConfig.CredentialsDirectory, "credentials-dir", "", "serve each workload that has a subdirectory of `DIR`")
 	flags.StringVar(&agentConfig.TokenDirectory, "token-dir", "", "write a token for each of those workloads to `DIR`")
 	flags.StringArrayVar(&agentConfig.Mounts, "mount", nil, "add a mount, as `PATH=COMPANY[/NAMESPACE[/PREFIX]]`; may be repeated")
+	flags.StringArrayVar(&agentConfig.KV1Mounts, "kv1-mount", nil,
+		"add a KV version 1 mount, as `PATH=COMPANY/NAMESPACE[/PREFIX]`; may be repeated")
 	flags.StringArrayVar(&agentConfig.DatabaseMounts, "database-mount", nil, "serve PATH/static-creds/NAME, as `PATH=COMPANY/NAMESPACE[/PREFIX]` (default database=COMPANY/default); may be repeated")
 	flags.BoolVar(&agentConfig.AllowsImportedCAS, "allow-imported-cas", false,
 		"accept a cas with Vault's number of a version that was imported after a restore")

@@ -21,16 +21,28 @@ const (
 	maxVaultCertificateBytes = 4 << 20
 )
 
-// vaultOptions holds the flags that locate a Vault mount.
-type vaultOptions struct{ address, tokenPath, certificatePath, namespace, mount, path string }
+// vaultOptions holds the flags that locate a Vault server.
+type vaultOptions struct{ address, tokenPath, certificatePath, namespace string }
+
+func addVaultFlags(command *cobra.Command) *vaultOptions {
+	vault, flags := &vaultOptions{}, command.Flags()
+	flags.StringVar(&vault.address, "address", "", "Vault's `URL` (default $VAULT_ADDR)")
+	flags.StringVar(&vault.tokenPath, "token-file", "",
+		"read Vault's token from `FILE`, or - (default the value of $VAULT_TOKEN)")
+	flags.StringVar(&vault.certificatePath, "ca-cert", "",
+		"trust only the PEM certificates in `FILE` (default $VAULT_CACERT)")
+	flags.StringVar(&vault.namespace, "vault-namespace", "", "the Vault Enterprise `NAMESPACE` (default $VAULT_NAMESPACE)")
+	return vault
+}
 
 func newImportVaultCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import-vault PREFIX --mount MOUNT",
-		Short: "Copy a Vault KV version 2 mount with its history",
+		Short: "Copy a Vault KV mount with its history",
 		Long: `Copy every key of a Vault KV version 2 mount to PREFIX/NAME, with its versions, version numbers,
 expiry times, settings and custom metadata. Vault is only read. The token needs read on MOUNT/config
-and MOUNT/data/*, and read and list on MOUNT/metadata/*.
+and MOUNT/data/*, and read and list on MOUNT/metadata/*. Of a version 1 mount, it copies each key's value,
+and needs read and list on MOUNT/*.
 
 Running it again continues an interrupted import, and copies later changes. A key that already has
 another history is skipped, and the exit status is then 1. --timeout applies to each request.`,
@@ -38,22 +50,24 @@ another history is skipped, and the exit status is then 1. --timeout applies to 
   heptad kv import-vault org1/billing --mount secret --path billing --address https://vault.example:8200 --token-file token`,
 		Args: cobra.ExactArgs(1),
 	}
-	var vault vaultOptions
-	addRequiredFlag(command, &vault.mount, "mount", "the `MOUNT` of the KV version 2 engine")
-	command.Flags().StringVar(&vault.path, "path", "", "copy only the keys under `PATH`, with names relative to it")
-	command.Flags().StringVar(&vault.address, "address", "", "Vault's `URL` (default $VAULT_ADDR)")
-	command.Flags().StringVar(&vault.tokenPath, "token-file", "", "read Vault's token from `FILE`, or - (default the value of $VAULT_TOKEN)")
-	command.Flags().StringVar(&vault.certificatePath, "ca-cert", "", "trust only the PEM certificates in `FILE` (default $VAULT_CACERT)")
-	command.Flags().StringVar(&vault.namespace, "vault-namespace", "", "the Vault Enterprise `NAMESPACE` (default $VAULT_NAMESPACE)")
+	var mount, path string
+	addRequiredFlag(command, &mount, "mount", "the `MOUNT` of the KV engine")
+	command.Flags().StringVar(&path, "path", "", "copy only the keys under `PATH`, with names relative to it")
+	vault := addVaultFlags(command)
 	options := addImportFlags(command)
 	return newClientCommand(command, func(call *invocation) error {
 		store, err := call.parseStore()
 		if err != nil {
 			return err
 		}
-		source, err := vault.buildSource(call)
-		if err != nil {
+		source := &importexport.VaultSource{
+			Mount: strings.Trim(mount, "/"), Path: strings.TrimPrefix(strings.Trim(path, "/")+"/", "/"),
+		}
+		if source.VaultClient, err = vault.buildClient(call); err != nil {
 			return err
+		}
+		if err := source.DetectVersion(command.Context()); err != nil {
+			return explainVaultError(err)
 		}
 		names, err := source.ListNames(command.Context())
 		if err != nil {
@@ -65,7 +79,7 @@ another history is skipped, and the exit status is then 1. --timeout applies to 
 	})
 }
 
-func (o vaultOptions) buildSource(call *invocation) (*importexport.VaultSource, error) {
+func (o vaultOptions) buildClient(call *invocation) (*importexport.VaultClient, error) {
 	address, err := url.Parse(cmp.Or(o.address, os.Getenv("VAULT_ADDR")))
 	if err != nil || address.Host == "" || address.Scheme != "http" && address.Scheme != "https" {
 		return nil, newUsageError("--address or $VAULT_ADDR must be a URL such as https://vault.example:8200")
@@ -93,9 +107,9 @@ func (o vaultOptions) buildSource(call *invocation) (*importexport.VaultSource, 
 			return nil, newUsageError("%s contains no PEM certificate", path)
 		}
 	}
-	source := &importexport.VaultSource{
+	source := &importexport.VaultClient{
 		Transport: transport, Address: address, Token: strings.TrimSpace(string(token)), Namespace: cmp.Or(o.namespace, os.Getenv("VAULT_NAMESPACE")),
-		Mount: strings.Trim(o.mount, "/"), Path: strings.TrimPrefix(strings.Trim(o.path, "/")+"/", "/"), Timeout: call.timeout,
+		Timeout: call.timeout,
 	}
 	if source.Token == "" {
 		return nil, newUsageError("no Vault token: pass --token-file or set $VAULT_TOKEN")
@@ -109,7 +123,7 @@ func explainVaultError(err error) error {
 	case errors.Is(err, importexport.ErrVaultDenied):
 		return addHint(err, "Check the Vault token. It needs read on MOUNT/config and MOUNT/data/*, and read and list on MOUNT/metadata/*.")
 	case errors.Is(err, importexport.ErrVaultNotFound):
-		return addHint(err, "Check that --mount is a KV version 2 engine and has keys under --path.")
+		return addHint(err, "Check that --mount is a KV version 2 or 1 engine and has keys under --path.")
 	case errors.Is(err, importexport.ErrVaultRateLimited):
 		return addHint(err, "Raise Vault's rate limit quota, or set --timeout above its interval and block_interval.")
 	case errors.Is(err, importexport.ErrVault):

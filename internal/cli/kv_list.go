@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/server/keylist"
 )
 
 func newListCommand() *cobra.Command {
@@ -20,7 +22,8 @@ func newListCommand() *cobra.Command {
 		Short: "List the keys under a prefix",
 		Long: `Print the full name of every key under PREFIX, one per line, in byte order. PREFIX is a namespace
 or a key, and matches whole segments: "pay" lists "pay/a", not "pay" or "pay2/a". A company alone
-lists the namespaces that you may use. --timeout applies to each page of 1,000 names.`,
+lists the namespaces in which you have access. Above the prefixes and keys of your grants, the list shows
+only those. --timeout applies to each page of 1,000 names.`,
 		Example: `  heptad kv list org1/default
   heptad kv list org1/default/pay/ --one-level --include-deleted
   heptad kv list org1/default --limit 100 --after org1/default/pay/a`,
@@ -32,22 +35,25 @@ lists the namespaces that you may use. --timeout applies to each page of 1,000 n
 	limit := command.Flags().Uint("limit", 0, "print at most `N` names (default all)")
 	command.Flags().BoolVar(&options.IncludesDeleted, "include-deleted", false, "also list keys whose current version has no value")
 	command.Flags().StringVar(&options.After, "after", "", "start after the full name `NAME`")
-	return newSessionCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
+	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
 		options.IsRecursive, options.PageTimeout = !*isOneLevel, call.timeout
 		if *limit > 0 && *limit < client.MaxPageNames {
 			options.Limit = int(*limit) + 1 // The extra name shows whether more follow.
 		}
-		names := session.List(command.Context(), call.arguments[0], options)
-		if company := strings.TrimSuffix(call.arguments[0], "/"); company != "" && !strings.Contains(company, "/") {
-			names = session.ListNamespaces(ctx, company)
+		prefix := strings.TrimSuffix(call.arguments[0], "/") + "/"
+		isCompany := operation.IsCompanyScope(prefix)
+		if isCompany && options.After != "" {
+			options.After = strings.TrimSuffix(options.After, "/") + "/"
 		}
+		options.IsRecursive = options.IsRecursive && !isCompany
+		names := keylist.Lister{Session: session, Timeout: call.timeout}.List(command.Context(), prefix, options)
 		printer := &namePrinter{output: bufio.NewWriterSize(command.OutOrStdout(), 64<<10), isJSON: call.isJSON}
 		for name, err := range names {
 			if err != nil {
 				return errors.Join(err, printer.output.Flush())
 			}
-			if name <= options.After { // Namespaces are always listed from the first.
-				continue
+			if isCompany {
+				name = strings.TrimSuffix(name, "/")
 			}
 			if *limit > 0 && printer.nameCount == *limit {
 				fmt.Fprintf(command.ErrOrStderr(), "More names follow. Continue with --after %s\n", quoteForShell(printer.lastName))

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/cli/accessfile"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
 
@@ -176,7 +177,11 @@ Only identities of your own company can have admin, audit or backup.
 		"`PERMISSION` to give: read, write, read-write, put, read-put, list, list-put, list-write, admin, audit, "+
 			"backup or audit-backup")
 	lifetime := command.Flags().Duration("ttl", 0, "remove the grant after `DURATION` (default never)")
+	isLiteral := command.Flags().Bool("literal", false, `accept a SCOPE whose name has "*", a segment "+" or outer spaces`)
 	return newSessionCommand(command, func(_ context.Context, session *client.Session, call *invocation) error {
+		if !*isLiteral && accessfile.LooksLikePattern(call.arguments[0]) {
+			return newUsageError("%w", accessfile.NewPatternError(call.arguments[0]))
+		}
 		grantee, err := expandIdentity(session, call.arguments[1])
 		if err != nil {
 			return err

@@ -28,7 +28,7 @@ func ReadCompany(ctx context.Context, session *client.Session) (access Access, e
 		}
 		access.Namespaces = append(access.Namespaces, namespace)
 	}
-	access.Grants, err = listGrants(ctx, session, session.GetCompany())
+	access.Grants, err = ListGrants(ctx, session, session.GetCompany())
 	return access, err
 }
 
@@ -48,10 +48,10 @@ func (f *File) ReadCurrent(ctx context.Context, session *client.Session) (Access
 	slices.Sort(namespaces)
 	access := Access{Namespaces: slices.Compact(namespaces)}
 	for _, namespace := range access.Namespaces {
-		if err := requireAdministrator(ctx, session, namespace); err != nil {
+		if err := RequireAdministrator(ctx, session, namespace); err != nil {
 			return Access{}, checkError{err, f.findFirstWrite(namespace)}
 		}
-		grants, err := listGrants(ctx, session, namespace)
+		grants, err := ListGrants(ctx, session, namespace)
 		if err != nil {
 			return Access{}, err
 		}
@@ -88,9 +88,9 @@ func RecordDenial(ctx context.Context, session *client.Session, err error) error
 	return err
 }
 
-// listGrants and getPermissions wait for the company's request rate, which under a low quota the previous list page
-// has exhausted.
-func listGrants(ctx context.Context, session *client.Session, scope string) ([]client.ScopedGrant, error) {
+// ListGrants returns the grants in scope. Like getPermissions, it waits for the company's request rate, which under a
+// low quota the previous list page has exhausted.
+func ListGrants(ctx context.Context, session *client.Session, scope string) ([]client.ScopedGrant, error) {
 	return connpool.RetryRequest(ctx, client.ErrRateLimited, func() ([]client.ScopedGrant, error) {
 		return session.ListGrants(ctx, client.GrantFilter{Scope: scope})
 	})
@@ -142,7 +142,8 @@ func (p *Plan) Apply(
 	return lateGrants, nil
 }
 
-func requireAdministrator(ctx context.Context, session *client.Session, namespace string) error {
+// RequireAdministrator returns client.ErrDenied unless session has the permission admin on namespace.
+func RequireAdministrator(ctx context.Context, session *client.Session, namespace string) error {
 	permissions, err := getPermissions(ctx, session, namespace)
 	if err == nil && permissions&client.PermissionAdmin == 0 {
 		return fmt.Errorf("%w: %s does not have the permission admin on %s", client.ErrDenied, session.GetID(), namespace)
@@ -173,7 +174,7 @@ func (p *Plan) CheckPermissions(ctx context.Context, session *client.Session, ti
 				client.ErrDenied, grant.Permission, grant.Scope), p.buildDeniedWrite(grant)}
 		}
 		if namespace := GetNamespace(grant.Scope); !isChecked[namespace] {
-			if err := requireAdministrator(ctx, session, namespace); err != nil {
+			if err := RequireAdministrator(ctx, session, namespace); err != nil {
 				return checkError{err, p.buildDeniedWrite(grant)}
 			}
 			isChecked[namespace] = true

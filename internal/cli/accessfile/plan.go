@@ -91,9 +91,8 @@ func (f *File) checkAddedGrants(added, current []client.ScopedGrant, hasNamespac
 		switch {
 		case !hasNamespace[namespace]:
 			errs.addError(line, fmt.Errorf("the namespace %s does not exist; list it in namespaces to create it", namespace))
-		case looksLikePattern(grant.Scope):
-			errs.addError(line, fmt.Errorf("the scope %q would be taken literally: end a prefix with \"/\", without a wildcard "+
-				"or outer white space; if a key has that name, first grant it with `heptad namespace grant`", grant.Scope))
+		case LooksLikePattern(grant.Scope):
+			errs.addError(line, NewPatternError(grant.Scope))
 		case hasOuterSpace(f.companies.ShortenGrantee(grant.Grantee)):
 			errs.addError(line, fmt.Errorf("the grantee %q has a segment with outer white space",
 				f.companies.ShortenGrantee(grant.Grantee)))
@@ -107,9 +106,15 @@ func (f *File) checkAddedGrants(added, current []client.ScopedGrant, hasNamespac
 	return errors.Join(errs...)
 }
 
-// looksLikePattern reports whether scope has the syntax of a Vault policy's wildcard, or white space that a reviewer
+// NewPatternError returns the refusal of a scope for which LooksLikePattern holds.
+func NewPatternError(scope string) error {
+	return fmt.Errorf("the scope %q would be taken literally: end a prefix with \"/\", without a wildcard or outer white "+
+		"space; if a key has that name, first grant it with `heptad namespace grant --literal`", scope)
+}
+
+// LooksLikePattern reports whether scope has the syntax of a Vault policy's wildcard, or white space that a reviewer
 // does not see. Such scopes are valid names, so a file may keep a grant that the cluster has.
-func looksLikePattern(scope string) bool {
+func LooksLikePattern(scope string) bool {
 	return strings.Contains(scope, "*") || slices.Contains(strings.Split(scope, "/"), "+") || hasOuterSpace(scope)
 }
 

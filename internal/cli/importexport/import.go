@@ -106,7 +106,7 @@ func (i *Importer) ImportEntries(ctx context.Context, entries []secretfile.Entry
 		}
 		batches[len(batches)-1], byteCount = entries[startIndex:index+1], byteCount+entryBytes
 	}
-	return runConcurrently(ctx, maxKeyCount/maxBatchLength, len(batches), func(ctx context.Context, index int) error {
+	return RunConcurrently(ctx, maxKeyCount/maxBatchLength, len(batches), func(ctx context.Context, index int) error {
 		return i.importBatch(ctx, batches[index])
 	})
 }

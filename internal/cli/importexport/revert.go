@@ -122,7 +122,7 @@ func (i *Importer) revertKeys(ctx context.Context, keys []string, planChange cha
 	batchLength := min(maxKeyCount, maxRevertBatchLength)
 	batches := slices.Collect(slices.Chunk(keys, batchLength))
 	concurrency := min(maxKeyCount/batchLength, batchConcurrency)
-	return runConcurrently(ctx, concurrency, len(batches), func(ctx context.Context, index int) (err error) {
+	return RunConcurrently(ctx, concurrency, len(batches), func(ctx context.Context, index int) (err error) {
 		batch := &revertBatch{importer: i, planChange: planChange, pendingKeys: batches[index]}
 		for err == nil && len(batch.pendingKeys) > 0 {
 			err = retryOnChangeConflict(ctx, func() (changePosition, error) {
@@ -151,7 +151,7 @@ func (b *revertBatch) planAndCommit(ctx context.Context) error {
 	}
 	changes := make([]keyChange, len(results))
 	var recordFailure sync.Once
-	err = runConcurrently(ctx, len(results), len(results), func(ctx context.Context, index int) error {
+	err = RunConcurrently(ctx, len(results), len(results), func(ctx context.Context, index int) error {
 		current := results[index]
 		change, err := b.planChange(ctx, current)
 		if err == nil {

@@ -51,8 +51,10 @@ func sendRequest[Result any](ctx context.Context, i *Importer, request func(cont
 	return result, err
 }
 
-// runConcurrently calls process for each index below count, and stops at the first error.
-func runConcurrently(ctx context.Context, concurrency, count int, process func(ctx context.Context, index int) error) error {
+// RunConcurrently calls process for each index below count, and stops at the first error.
+func RunConcurrently(
+	ctx context.Context, concurrency, count int, process func(ctx context.Context, index int) error,
+) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(concurrency)
 	for index := range count {

@@ -43,15 +43,19 @@ func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names [
 	if err := i.startImport(ctx); err != nil {
 		return err
 	}
-	mountSettings, err := fetchData[vaultSettings](ctx, source, "config", "")
-	if err != nil {
-		return err
+	copyKey := (*keyImport).copyVersion1Key
+	if !source.IsVersion1 {
+		mountSettings, err := fetchData[vaultSettings](ctx, source, "config", "")
+		if err != nil {
+			return err
+		}
+		copyKey = func(key *keyImport, ctx context.Context) error { return key.copyKey(ctx, mountSettings) }
 	}
-	return runConcurrently(ctx, VaultConcurrency, len(names), func(ctx context.Context, index int) error {
+	return RunConcurrently(ctx, VaultConcurrency, len(names), func(ctx context.Context, index int) error {
 		var key *keyImport
 		err := retryOnChangeConflict(ctx, func() (changePosition, error) {
 			key = &keyImport{importer: i, source: source, name: names[index], Outcome: Outcome{Key: i.Prefix + names[index]}}
-			err := key.copyKey(ctx, mountSettings)
+			err := copyKey(key, ctx)
 			return key.existingChange, err
 		})
 		for _, reason := range []error{ErrDiverged, client.ErrInvalid, ErrVaultDenied, ErrVaultNotFound} {
@@ -175,6 +179,11 @@ func (k *keyImport) fetchValue(ctx context.Context, version uint64) ([]byte, err
 	if object == nil || err != nil {
 		return nil, err
 	}
+	return convertVaultObject(object, version)
+}
+
+// convertVaultObject returns the value for a version's object. It is not nil.
+func convertVaultObject(object []byte, version uint64) ([]byte, error) {
 	value, err := vaultdata.ConvertToValue(object)
 	if text := jsontext.Value(object); err == nil && len(value) > client.MaxValueBytes && text.Format() == nil {
 		value, err = vaultdata.ConvertToValue(text) // Vault escapes each <, > and & in six bytes.

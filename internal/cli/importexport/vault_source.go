@@ -6,16 +6,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/redact"
 )
 
 const (
@@ -33,25 +29,45 @@ var (
 	ErrVaultNotFound = errors.New("not found")
 	// ErrVaultRateLimited reports status 429 throughout maxRateLimitWait.
 	ErrVaultRateLimited = errors.New("status 429 Too Many Requests")
-	// errVaultPathEmpty is the engine's own 404. A proxy or a missing mount also answers with that status.
-	errVaultPathEmpty = fmt.Errorf("%w: the path is empty", ErrVaultNotFound)
+	// ErrVaultPathEmpty is the engine's own 404. A proxy or a missing mount also answers with that status.
+	ErrVaultPathEmpty = fmt.Errorf("%w: the path is empty", ErrVaultNotFound)
 )
 
-// VaultSource reads the keys under one path of a KV version 2 mount. It sends only GET requests.
+// VaultSource reads the keys under one path of a KV mount. It sends only GET requests.
 type VaultSource struct {
-	redact.Marker
-	Transport http.RoundTripper
-	Address   *url.URL
-	Token     string
-	// Namespace is a Vault Enterprise namespace, or empty.
-	Namespace string
-	Mount     string
+	*VaultClient
+	Mount string
 	// Path is empty or ends with a slash.
-	Path    string
-	Timeout time.Duration
+	Path       string
+	IsVersion1 bool
+}
 
-	// rateLimitMutex is held by the one request that repeats after status 429.
-	rateLimitMutex sync.Mutex
+// DetectVersion sets IsVersion1 from the mount's description, which every token with access to the mount may read. A
+// server without that route counts as version 2.
+func (v *VaultSource) DetectVersion(ctx context.Context) error {
+	mount, err := FetchVaultData[VaultMount](ctx, v.VaultClient, "sys/internal/ui/mounts/"+v.Mount, "", nil)
+	switch {
+	case errors.Is(err, ErrVaultNotFound) || errors.Is(err, ErrVaultDenied): // The list reports it.
+		return nil
+	case err != nil:
+		return err
+	}
+	v.IsVersion1, err = mount.IsKVVersion1(v.Mount)
+	return err
+}
+
+// VaultMount describes a secrets engine or an auth method.
+type VaultMount struct {
+	Type, Accessor string
+	Options        map[string]string
+}
+
+// IsKVVersion1 returns client.ErrInvalid unless the mount at path is a KV engine.
+func (m VaultMount) IsKVVersion1(path string) (bool, error) {
+	if m.Type != "kv" && m.Type != "generic" {
+		return false, fmt.Errorf("%w: Vault's mount %s has the type %.40q, expected kv", client.ErrInvalid, path, m.Type)
+	}
+	return m.Options["version"] != "2", nil
 }
 
 // vaultSettings is the configuration of a mount or of a key.
@@ -105,12 +121,12 @@ func (v *VaultSource) ListNames(ctx context.Context) ([]string, error) {
 	var names []string
 	for prefixes := []string{""}; len(prefixes) > 0; {
 		children := make([][]string, len(prefixes))
-		err := runConcurrently(ctx, VaultConcurrency, len(prefixes), func(ctx context.Context, index int) error {
+		err := RunConcurrently(ctx, VaultConcurrency, len(prefixes), func(ctx context.Context, index int) error {
 			childNames, err := v.listChildren(ctx, prefixes[index])
 			for _, child := range childNames {
 				children[index] = append(children[index], prefixes[index]+child)
 			}
-			if errors.Is(err, errVaultPathEmpty) && prefixes[index] != "" { // Its keys were removed meanwhile.
+			if errors.Is(err, ErrVaultPathEmpty) && prefixes[index] != "" { // Its keys were removed meanwhile.
 				return nil
 			}
 			return err
@@ -135,32 +151,12 @@ func (v *VaultSource) ListNames(ctx context.Context) ([]string, error) {
 	return names, nil
 }
 
-// listChildren returns the names directly under prefix. A server may truncate a list without a marker, as OpenBao
-// does, so it requests the names after the last one until none is new. Vault ignores that parameter.
+// listChildren returns the names directly under prefix.
 func (v *VaultSource) listChildren(ctx context.Context, prefix string) ([]string, error) {
-	var names []string
-	isListed, query := map[string]bool{}, url.Values{"list": {"true"}}
-	for len(names) <= maxVaultKeyCount { // ListNames refuses more.
-		page, err := fetchData[struct{ Keys []string }](ctx, v, "metadata/"+v.Path+prefix, query.Encode())
-		if errors.Is(err, errVaultPathEmpty) && len(names) > 0 {
-			break
-		}
-		if err != nil {
-			return nil, err
-		}
-		previousCount := len(names)
-		for _, name := range page.Keys {
-			if !isListed[name] {
-				isListed[name] = true
-				names = append(names, name)
-			}
-		}
-		if len(names) == previousCount {
-			break
-		}
-		query.Set("after", page.Keys[len(page.Keys)-1])
+	if v.IsVersion1 {
+		return v.ListPath(ctx, v.Mount+"/"+v.Path+prefix)
 	}
-	return names, nil
+	return v.ListPath(ctx, v.Mount+"/metadata/"+v.Path+prefix)
 }
 
 // fetchObject returns nil for a version that is deleted or destroyed. A 404 alone does not show that:
@@ -180,37 +176,7 @@ func (v *VaultSource) fetchObject(ctx context.Context, name string, version uint
 	return secret.Data, err
 }
 
-// fetchData returns the data member of the response for a path in the mount, also with
-// ErrVaultNotFound. No error quotes a response.
-func fetchData[Data any](ctx context.Context, source *VaultSource, path, query string) (data Data, err error) {
-	target := *source.Address
-	target.Path, target.RawQuery = strings.TrimSuffix(target.Path, "/")+"/v1/"+source.Mount+"/"+path, query
-	answer, err := source.sendWithRetries(ctx, target.String())
-	status, body := answer.status, answer.body
-	var response struct {
-		Data   *Data
-		Errors []string
-	}
-	isDecoded := json.Unmarshal(body, &response) == nil
-	if isDecoded && response.Data != nil {
-		data = *response.Data
-	}
-	switch {
-	case err != nil:
-	case status == http.StatusForbidden:
-		err = ErrVaultDenied
-	case status == http.StatusNotFound && response.Errors != nil && len(response.Errors) == 0:
-		err = errVaultPathEmpty
-	case status == http.StatusNotFound:
-		err = ErrVaultNotFound
-	case status == http.StatusTooManyRequests:
-		err = ErrVaultRateLimited
-	case status != http.StatusOK:
-		err = fmt.Errorf("status %d %s", status, http.StatusText(status))
-	case !isDecoded || response.Data == nil:
-		err = errors.New("the response is not one of a KV version 2 engine")
-	default:
-		return data, nil
-	}
-	return data, fmt.Errorf("%w: GET %s: %w", ErrVault, target.Redacted(), err)
+// fetchData is FetchVaultData for a GET of a path in the mount.
+func fetchData[Data any](ctx context.Context, source *VaultSource, path, query string) (Data, error) {
+	return FetchVaultData[Data](ctx, source.VaultClient, source.Mount+"/"+path, query, nil)
 }

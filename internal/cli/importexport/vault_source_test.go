@@ -32,7 +32,8 @@ func requireCompleteList(t *testing.T, handler http.HandlerFunc) {
 	defer server.Close()
 	address, err := url.Parse(server.URL)
 	require.NoError(t, err)
-	source := &VaultSource{Transport: server.Client().Transport, Address: address, Mount: "secret", Timeout: time.Minute}
+	vault := &VaultClient{Transport: server.Client().Transport, Address: address, Timeout: time.Minute}
+	source := &VaultSource{VaultClient: vault, Mount: "secret"}
 	names, err := source.ListNames(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{"a", "b &+", "c/x", "c/y", "c/z", "d", "e"}, names)

@@ -3,12 +3,11 @@ package agent
 import (
 	"context"
 	"iter"
-	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/server/keylist"
 )
 
 // ScanCompany yields the names of a SCAN of the mount of session's company, or of a LIST unless isRecursive.
@@ -22,11 +21,8 @@ func ScanCompany(
 func ListMount(
 	ctx context.Context, session *client.Session, company string, timeout time.Duration, isRecursive bool,
 ) iter.Seq2[string, error] {
-	scan := &call{
-		agent: &Agent{config: Config{Timeout: timeout}}, session: session, mount: mount{target: company},
-		ctx: ctx, request: httptest.NewRequestWithContext(ctx, http.MethodGet, "/", nil),
-	}
-	return scan.iterateCompany(client.ListOptions{IsRecursive: isRecursive})
+	lister := keylist.Lister{Session: session, Timeout: timeout}
+	return lister.List(ctx, company+"/", client.ListOptions{IsRecursive: isRecursive})
 }
 
 // PollFeedAfterChange starts a feed, calls change, and returns the result of the feed's first poll as pollErr.

@@ -67,8 +67,8 @@ type Config struct {
 	TLSCertificatePath, TLSKeyPath string
 	// Mounts holds definitions of the form PATH=COMPANY[/NAMESPACE[/PREFIX]].
 	Mounts []string
-	// DatabaseMounts is like Mounts, for paths of Vault's database engine.
-	DatabaseMounts []string
+	// KV1Mounts and DatabaseMounts are like Mounts, for paths of Vault's KV version 1 and database engines.
+	KV1Mounts, DatabaseMounts []string
 	// PollInterval, unless zero, is after how long polling clients are told to read a secret again.
 	PollInterval time.Duration
 	// AllowsImportedCAS accepts a cas with the low number of a version that was imported after a restore. It is off
@@ -149,7 +149,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 	a.logins, a.backgroundChecks = newLoginSet(a.tokens, agentConfig.LoginLimit), newFairQueue(maxBackgroundCheckCount)
 	if previous != nil { // A restore may have lost a company that had joined, which must not end the other mounts.
 		a.configuredMounts = previous.configuredMounts
-	} else if a.configuredMounts, err = parseMounts(agentConfig.Mounts, agentConfig.DatabaseMounts, trust.GetAllCompanies()); err != nil {
+	} else if a.configuredMounts, err = parseMounts(&agentConfig, trust.GetAllCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
 	if agentConfig.TokenKeyPath != "" {

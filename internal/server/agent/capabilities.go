@@ -24,7 +24,7 @@ var requiredPermissions = map[string]map[string]client.Permission{
 		"patch": client.PermissionReadPut, "delete": client.PermissionWrite,
 	},
 	"metadata": {
-		"read": client.PermissionRead, "list": client.PermissionRead, "create": client.PermissionWrite,
+		"read": client.PermissionList, "list": client.PermissionList, "create": client.PermissionWrite,
 		"update": client.PermissionWrite, "patch": client.PermissionReadWrite, "delete": client.PermissionWrite,
 	},
 	"subkeys":                {"read": client.PermissionRead},
@@ -32,6 +32,10 @@ var requiredPermissions = map[string]map[string]client.Permission{
 	"undelete":               {"update": client.PermissionReadWrite},
 	"destroy":                {"update": client.PermissionReadWrite},
 	staticCredentialsSection: {"read": client.PermissionRead},
+	kv1Section: {
+		"read": client.PermissionRead, "list": client.PermissionList, "create": client.PermissionPut,
+		"update": client.PermissionPut, "delete": client.PermissionWrite,
+	},
 }
 
 func getOwnCapabilities(c *call) error {
@@ -83,12 +87,12 @@ func (p *parameters) takeStrings(name string) (values []string) {
 // listCapabilities returns the sorted capabilities of the session on a Vault path. It has none outside the mounts.
 func (c *call) listCapabilities(path string) (capabilities []string, err error) {
 	m, mountErr := c.findMount(path, http.StatusNotFound, "")
-	section, rest, _ := strings.Cut(strings.TrimPrefix(path, m.path+"/"), "/")
-	if hasRoute := mountErr == nil && (!m.isDatabase || section == staticCredentialsSection); !hasRoute {
+	section, rest := m.splitPath(path)
+	if hasRoute := mountErr == nil && (m.engine != engineDatabase || section == staticCredentialsSection); !hasRoute {
 		return nil, nil
 	}
 	name, permissionsByName := m.target+"/"+rest, map[string]client.Permission{}
-	if operation.IsCompanyScope(name) && section == "metadata" { // Anyone can list the namespaces that it may use.
+	if operation.IsCompanyScope(name) && requiredPermissions[section]["list"] != 0 { // Anyone can list its namespaces.
 		return []string{"list"}, nil
 	}
 	for _, capability := range slices.Sorted(maps.Keys(requiredPermissions[section])) {
@@ -102,7 +106,11 @@ func (c *call) listCapabilities(path string) (capabilities []string, err error) 
 		if err != nil && !errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrNotFound) {
 			return nil, err
 		}
-		if required := requiredPermissions[section][capability]; permissionsByName[subject]&required == required {
+		permissions := permissionsByName[subject]
+		if permissions&client.PermissionRead != 0 {
+			permissions |= client.PermissionList
+		}
+		if required := requiredPermissions[section][capability]; permissions&required == required {
 			capabilities = append(capabilities, capability)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/connpool"
+	"github.com/rivenmoor/heptad/internal/server/keylist"
 )
 
 const (
@@ -197,7 +198,7 @@ func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cu
 		return nil
 	}
 	predecessors := f.listWatches(func(other *feedWatch) bool {
-		return isCovered(other.target, target) || isCovered(target, other.target)
+		return keylist.IsCovered(other.target, target) || keylist.IsCovered(target, other.target)
 	})
 	if err := f.budget.acquireWatch(); err != nil {
 		return err
@@ -210,7 +211,7 @@ func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cu
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, predecessor := range predecessors {
-		if isCovered(predecessor.target, target) {
+		if keylist.IsCovered(predecessor.target, target) {
 			delete(f.watches, predecessor.target)
 			predecessor.watcher.Close()
 		}
@@ -226,7 +227,7 @@ func (f *changeFeed) addWatch(ctx context.Context, target string, from client.Cu
 func (f *changeFeed) isWatched(target string) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for outer := range iterateCoveringTargets(target) {
+	for outer := range keylist.IterateCoveringTargets(target) {
 		if watch := f.watches[outer]; watch != nil && !watch.isDenied {
 			return true
 		}

@@ -81,21 +81,35 @@ func (c *call) sendSecret(field string, appendValue func(body, value []byte) []b
 	if c.parameters.err != nil {
 		return c.parameters.err
 	}
-	for {
-		secret, hasValue, err := c.readSecret(version)
-		if err != nil {
-			return err
-		}
-		status, body := http.StatusOK, startEnvelope(len(secret.Value)*4/3, c.agent.getPollSeconds(secret))
+	return c.sendValue(version, func(secret client.Secret, hasValue bool) (status int, body []byte, _ error) {
+		status, body = http.StatusOK, startEnvelope(len(secret.Value)*4/3, c.agent.getPollSeconds(secret))
 		body = append(append(append(body, `{"`...), field...), `":`...)
 		if hasValue {
 			body = appendValue(body, secret.Value)
 		} else {
 			status, body = http.StatusNotFound, append(body, jsonNull...)
 		}
+		metadata := buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata)
+		return status, append(appendJSON(append(body, `,"metadata":`...), metadata), '}'), nil
+	})
+}
+
+// responseBuilder returns a response up to the end of its data, for a result of readSecret.
+type responseBuilder func(secret client.Secret, hasValue bool) (status int, body []byte, err error)
+
+// sendValue reads version, and sends the response to it once the workload's budget has room for that.
+func (c *call) sendValue(version int64, buildResponse responseBuilder) error {
+	for {
+		secret, hasValue, err := c.readSecret(version)
+		if err != nil {
+			return err
+		}
+		status, body, err := buildResponse(secret, hasValue)
+		if err != nil {
+			return err
+		}
 		if c.tryReserveBytes(len(body)) {
-			body = appendJSON(append(body, `,"metadata":`...), buildVersionMetadata(secret.VersionInfo, secret.BaseVersion, secret.CustomMetadata))
-			return c.sendEnvelope(status, append(body, '}'))
+			return c.sendEnvelope(status, body)
 		}
 		// The value is larger than expected. Reading it again is cheaper than holding it during the wait.
 		if err := c.reserveBytes(int64(len(body))); err != nil {

@@ -22,7 +22,7 @@ const (
 func (c *call) findMount(vaultPath string, status int, message string) (mount, error) {
 	m, err := c.agent.findMount(vaultPath, status, message)
 	if err != nil && isWithinPath(vaultPath, defaultDatabaseMountPath) {
-		return mount{path: defaultDatabaseMountPath, target: c.session.GetCompany() + "/default", isDatabase: true}, nil
+		return mount{path: defaultDatabaseMountPath, target: c.session.GetCompany() + "/default", engine: engineDatabase}, nil
 	}
 	return m, err
 }

@@ -36,7 +36,7 @@ func classifyChange(change keyChange) eventOperation {
 	return operation
 }
 
-// encodeEvents returns a CloudEvent for each KV mount that has the changed key.
+// encodeEvents returns a CloudEvent for each KV version 2 mount that has the changed key.
 func encodeEvents(clusterID string, mounts []mount, change keyChange) (events [][]byte) {
 	operation, metadata := classifyChange(change), change.metadata
 	formatVersion := func(version uint64) string {
@@ -47,7 +47,7 @@ func encodeEvents(clusterID string, mounts []mount, change keyChange) (events []
 	}
 	for _, m := range mounts {
 		name, isInMount := strings.CutPrefix(change.Key, m.target+"/")
-		if !isInMount || m.isDatabase {
+		if !isInMount || m.engine != engineKV2 {
 			continue
 		}
 		fields := map[string]string{

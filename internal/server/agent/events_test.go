@@ -265,7 +265,7 @@ func (f *fixture) testStaticCredentials(t *testing.T) {
 	require.JSONEq(t, expected, caller.Require(t, 200, "GET", path, "").GetJSON(t, "data"))
 	require.JSONEq(t, expected, caller.Require(t, 200, "GET", "postgres/static-creds/billing", "").GetJSON(t, "data"))
 	require.Equal(t, "database", caller.Require(t, 200, "GET", "sys/internal/ui/mounts/postgres/static-creds/billing", "").GetString(t, "data.type"))
-	caller.Require(t, 404, "GET", "postgres/data/billing", "")
+	caller.Require(t, 400, "GET", "postgres/data/billing", "")
 
 	ttl, err := strconv.Atoi(f.Require(t, 200, "GET", path, "").GetJSON(t, "data.ttl"))
 	require.NoError(t, err)

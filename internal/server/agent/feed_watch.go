@@ -6,9 +6,9 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"strings"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/server/keylist"
 )
 
 // feedWatch is one watch of a changeFeed. Its predecessors are the earlier watches that it overlaps.
@@ -84,7 +84,7 @@ func (w *feedWatch) recordForwarded(target string, cursor client.Cursor) {
 }
 
 func (w *feedWatch) isForwarded(change client.Change) bool {
-	for target := range iterateCoveringTargets(change.Key) {
+	for target := range keylist.IterateCoveringTargets(change.Key) {
 		if !isCursorBefore(w.forwardedCursors[target], change.Cursor) {
 			return true
 		}
@@ -94,20 +94,4 @@ func (w *feedWatch) isForwarded(change client.Change) bool {
 
 func isCursorBefore(first, second client.Cursor) bool {
 	return cmp.Or(cmp.Compare(first.Sequence, second.Sequence), cmp.Compare(first.Offset, second.Offset)) < 0
-}
-
-// isCovered reports whether a watch on outer receives all changes of inner.
-func isCovered(inner, outer string) bool {
-	return inner == outer || (strings.HasSuffix(outer, "/") && strings.HasPrefix(inner, outer))
-}
-
-// iterateCoveringTargets yields each prefix of target that ends with a slash, and target itself.
-func iterateCoveringTargets(target string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for index := range len(target) {
-			if isEnd := target[index] == '/' || index == len(target)-1; isEnd && !yield(target[:index+1]) {
-				return
-			}
-		}
-	}
 }

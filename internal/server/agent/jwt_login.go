@@ -91,7 +91,7 @@ func logInWithJWT(c *call) error {
 	var jwt, role string
 	c.parameters.takeValue("jwt", &jwt, "a string")
 	if jwt = strings.TrimSpace(jwt); c.parameters.err != nil || jwt == "" {
-		return newBadRequestError("missing jwt: the supported auth methods are jwt, kubernetes, cert and token")
+		return newBadRequestError("missing jwt: %s", supportedAuthMethods)
 	}
 	c.parameters.takeValue("role", &role, "a string")
 	if c.parameters.err != nil {

@@ -196,7 +196,7 @@ func (f *fixture) testMounts(t *testing.T) {
 	require.Contains(t, caller.Require(t, 200, "LIST", "all/metadata", "").GetJSON(t, "data.keys"), `"default/"`)
 	require.Equal(t, "kv/team/", caller.Require(t, 200, "GET", "sys/internal/ui/mounts/kv/team/a/b", "").GetString(t, "data.path"))
 	require.Equal(t, "kv", caller.Require(t, 200, "GET", "sys/mounts", "").GetString(t, "data.secret/.type"))
-	caller.Require(t, 404, "GET", "secret2/data/app/key", "")
+	caller.Require(t, 400, "GET", "secret2/data/app/key", "")
 	for _, path := range []string{"secret/data/../key", "secret/data/", "secret/data"} {
 		caller.Require(t, 400, "PUT", path, smallWrite)
 	}
@@ -252,7 +252,7 @@ func (f *fixture) testInvalidInput(t *testing.T) {
 	f.WithToken("").Require(t, 413, "PUT", "auth/cert/login", strings.Repeat(" ", 2*client.MaxJWTBytes))
 	f.Require(t, 400, "GET", dataPath+"invalid?version=x", "")
 	f.Require(t, 405, "GET", "org1/delete/default/invalid", "")
-	f.Require(t, 404, "GET", "secret/data/invalid", "")
+	f.Require(t, 400, "GET", "secret/data/invalid", "")
 	f.Require(t, 404, "GET", "org1/default/invalid", "")
 	require.Contains(t, string(f.Require(t, 404, "PUT", "org1/data/absent/invalid", smallWrite).Body), "namespace")
 	f.WithHeader("X-Vault-Wrap-Ttl", "60").Require(t, 400, "GET", dataPath+"invalid", "")

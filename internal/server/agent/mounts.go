@@ -14,21 +14,50 @@ type mount struct {
 	path string
 	// target is COMPANY, COMPANY/NAMESPACE or a longer prefix.
 	target string
-	// isDatabase makes clients treat the mount as a database engine, and not insert data/ into its paths.
-	isDatabase bool
+	engine engine
 }
+
+// engine is the secrets engine that clients take a mount for.
+type engine int
+
+const (
+	engineKV2 engine = iota
+	engineKV1
+	engineDatabase
+)
 
 func isWithinPath(name, parent string) bool {
 	rest, hasPrefix := strings.CutPrefix(name, parent)
 	return hasPrefix && (rest == "" || rest[0] == '/')
 }
 
-// parseMounts parses definitions of the form PATH=TARGET.
-func parseMounts(definitions, databaseDefinitions, companies []string) ([]mount, error) {
-	var mounts []mount
-	for index, definition := range slices.Concat(definitions, databaseDefinitions) {
+// splitPath returns the route's name and the rest of a key, for a Vault path in the mount.
+func (m mount) splitPath(vaultPath string) (section, name string) {
+	rest := strings.TrimPrefix(strings.TrimPrefix(vaultPath, m.path), "/")
+	if m.engine == engineKV1 {
+		return kv1Section, rest
+	}
+	section, name, _ = strings.Cut(rest, "/")
+	return section, name
+}
+
+// parseMounts parses the definitions in agentConfig.
+func parseMounts(agentConfig *Config, companies []string) (mounts []mount, err error) {
+	for mountEngine, definitions := range [][]string{
+		engineKV2: agentConfig.Mounts, engineKV1: agentConfig.KV1Mounts, engineDatabase: agentConfig.DatabaseMounts,
+	} {
+		if mounts, err = appendMounts(mounts, engine(mountEngine), definitions, companies); err != nil {
+			return nil, err
+		}
+	}
+	return mounts, nil
+}
+
+// appendMounts parses definitions of the form PATH=TARGET.
+func appendMounts(mounts []mount, mountEngine engine, definitions, companies []string) ([]mount, error) {
+	for _, definition := range definitions {
 		mountPath, target, hasTarget := strings.Cut(definition, "=")
-		m := mount{path: strings.Trim(mountPath, "/"), target: strings.TrimSuffix(target, "/"), isDatabase: index >= len(definitions)}
+		m := mount{path: strings.Trim(mountPath, "/"), target: strings.TrimSuffix(target, "/"), engine: mountEngine}
 		company, _, hasNamespace := strings.Cut(m.target, "/")
 		var err error
 		switch {

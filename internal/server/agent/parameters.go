@@ -88,6 +88,10 @@ func (c *call) parseBody(maxBytes int) error {
 	if err != nil {
 		return newBadRequestError("failed to read the request body: %v", err)
 	}
+	if c.mount.engine == engineKV1 && c.request.Method != http.MethodDelete { // The whole body is the secret.
+		c.parameters = parameters{fields: jsonObject{"data": body.Bytes()}}
+		return nil
+	}
 	if body.Len() > maxParameterBytes && countParameterBytes(body.Bytes()) > maxParameterBytes {
 		return newStatusError(http.StatusRequestEntityTooLarge, `the fields other than "data" exceed the limit of %d bytes`, maxParameterBytes)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/server/keylist"
 )
 
 // statusOutcomeUnknown answers a write that may have been applied. It is no 5xx, 412 or 429, which
@@ -68,6 +69,8 @@ func classifyError(err error) *statusError {
 		return newStatusError(http.StatusNotFound, "%v", err)
 	case errors.Is(err, client.ErrRateLimited):
 		return newStatusError(http.StatusTooManyRequests, "%v", err)
+	case errors.Is(err, keylist.ErrAccessChanged):
+		return newStatusError(http.StatusServiceUnavailable, "%v", err)
 	case errors.Is(err, client.ErrRejected):
 		return newBadRequestError("%v", err)
 	default:

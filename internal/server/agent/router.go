@@ -21,6 +21,8 @@ const (
 
 	mergePatchType = "application/merge-patch+json"
 	revokeSelfPath = "auth/token/revoke-self"
+
+	supportedAuthMethods = "the supported auth methods are jwt, kubernetes, cert and token"
 )
 
 // call is one HTTP request in progress.
@@ -85,6 +87,9 @@ var keyRoutes = map[string]methodTable{
 	"destroy":  {http.MethodPut: newVersionsHandler(client.NewDestroy)},
 
 	staticCredentialsSection: {http.MethodGet: readStaticCredentials},
+	kv1Section: {
+		http.MethodGet: readKV1Secret, http.MethodPut: writeKV1Secret, http.MethodDelete: newDeleteHandler(client.NewPurge),
+	},
 }
 
 // handleRequest uses no http.ServeMux, which would redirect an invalid name such as a//b to another key.
@@ -113,6 +118,9 @@ func (c *call) dispatchRequest() error {
 	route, maxBodyBytes := publicRoutes[path], maxAnonymousBodyBytes
 	if route == nil && isLoginPath(path) {
 		route = jwtLoginRoute
+	}
+	if route == nil && strings.HasPrefix(path, "auth/") && !isWithinPath(path, "auth/token") {
+		return newBadRequestError("unsupported path %.200q: %s", path, supportedAuthMethods)
 	}
 	if route == nil {
 		var err error
@@ -204,20 +212,23 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 		}
 	}
 	var err error
-	if c.mount, err = c.findMount(path, http.StatusNotFound, "no handler for route"); err != nil {
+	// Vault's clients take any 404 for an absent secret, and drop its message.
+	c.mount, err = c.findMount(path, http.StatusBadRequest, "the agent has no such secrets engine or route")
+	if err != nil {
 		return nil, err
 	}
-	rest := strings.TrimPrefix(path[len(c.mount.path):], "/")
-	section, name, _ := strings.Cut(rest, "/")
+	section, name := c.mount.splitPath(path)
 	c.path, c.key = name, c.mount.target+"/"+name
-	c.readsValue = (section == "data" || section == "subkeys" || section == staticCredentialsSection) && (method == http.MethodGet || method == http.MethodPatch)
+	isValueSection := slices.Contains([]string{"data", "subkeys", staticCredentialsSection, kv1Section}, section)
+	c.readsValue = isValueSection && (method == http.MethodGet || method == http.MethodPatch)
 	isList := method == methodList || method == methodScan
 	switch {
-	case c.mount.isDatabase && section != staticCredentialsSection:
-		return nil, newStatusError(http.StatusNotFound, "unsupported path for a database mount: expected %s/static-creds/NAME", c.mount.path)
-	case rest == "config":
+	case c.mount.engine == engineDatabase && section != staticCredentialsSection:
+		return nil, newBadRequestError("the agent has no such route of the database engine: expected %s/static-creds/NAME",
+			c.mount.path)
+	case path == c.mount.path+"/config" && c.mount.engine == engineKV2:
 		return configRoute, nil
-	case isList && section == "metadata":
+	case isList && (section == "metadata" || section == kv1Section):
 		return listRoute, nil
 	case isList || keyRoutes[section] == nil:
 		return nil, newStatusError(http.StatusNotFound, "invalid path for a versioned K/V secrets engine: expected %s/data/PATH, or %[1]s/metadata/ for a list", c.mount.path)

@@ -26,12 +26,16 @@ func getLeader(c *call) error {
 func getInitStatus(c *call) error { return c.sendBareJSON(map[string]any{"initialized": true}) }
 
 func describeMount(m mount) map[string]any {
-	engine, options := "kv", map[string]string{"version": "2"}
-	if m.isDatabase {
-		engine, options = "database", nil
+	engineType, options := "kv", map[string]string{"version": "2"}
+	switch m.engine {
+	case engineKV1:
+		options["version"] = "1"
+	case engineDatabase:
+		engineType, options = "database", nil
+	case engineKV2:
 	}
 	return map[string]any{
-		"type": engine, "options": options, "accessor": engine + "_" + m.path,
+		"type": engineType, "options": options, "accessor": engineType + "_" + m.path,
 		"description": "Heptad keys under " + m.target + "/", "local": false, "seal_wrap": false, "external_entropy_access": false,
 		"config": map[string]any{"default_lease_ttl": 0, "max_lease_ttl": 0, "force_no_cache": false},
 	}

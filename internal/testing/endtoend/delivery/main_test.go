@@ -50,6 +50,8 @@ func TestCommands(t *testing.T) {
 			"GrantKeepsImportedNumbers":     f.testGrantKeepsImportedNumbers,
 			"GrantShiftsLongHistory":        f.testGrantShiftsLongHistory,
 			"GranteeCannotForgeImport":      f.testGranteeCannotForgeImport,
+			"VaultVersion1Import":           f.testVaultVersion1Import,
+			"ListShowsPathsToGrants":        f.testListShowsPathsToGrants,
 			"RollbackToPrintedTime":         f.testRollbackToPrintedTime,
 			"ExitStatus":                    f.testExitStatusMatchesSavedWrites,
 			"RecreatedKey":                  f.testRestoreOfRecreatedKeyKeepsMetadata,

@@ -37,3 +37,30 @@ func (f *fixture) testRollbackSkipsVersionsBeforeGrant(t *testing.T) {
 	require.Contains(t, output, "skip "+prefix+"earlier: your grants do not cover version 1")
 	f.requireValues(t, prefix, map[string]string{"earlier": "value"})
 }
+
+func (f *fixture) testListShowsPathsToGrants(t *testing.T) {
+	const namespace = "org1/paths"
+	listAsGrantee := func(expectedStatus int, arguments ...string) string {
+		t.Helper()
+		arguments = append([]string{"kv", "list", "--config", f.Companies[3].ClientConfigPath}, arguments...)
+		return f.requireStatus(t, expectedStatus, arguments...)
+	}
+	f.requireStatus(t, 0, "namespace", "create", namespace)
+	f.putValue(t, namespace+"/ci/key", "value")
+	f.putValue(t, namespace+"/hidden", "value")
+	listAsGrantee(5, namespace)
+	require.Contains(t, f.requireStatus(t, 2, "namespace", "grant", namespace+"/ci/*", "org4"), "would be taken literally")
+	f.requireStatus(t, 0, "namespace", "grant", namespace+"/ci/*", "org5", "--literal")
+	f.requireStatus(t, 0, "namespace", "grant", namespace+"/ci/", "org4", "--permission", "list")
+
+	require.Equal(t, namespace+"\n", listAsGrantee(0, "org1"))
+	require.Equal(t, namespace+"/ci/\n", listAsGrantee(0, namespace, "--one-level"))
+	require.Equal(t, namespace+"/ci/key\n", listAsGrantee(0, namespace))
+	f.requireStatus(t, 5, "kv", "get", namespace+"/ci/key", "--config", f.Companies[3].ClientConfigPath)
+	info, err := f.session.GetNamespace(endtoend.NewContext(t), namespace+"/ci/")
+	require.NoError(t, err)
+	require.Equal(t, "list", info.Grants[0].Permission.String())
+
+	f.requireStatus(t, 0, "namespace", "grant", namespace+"/ci/", "org4")
+	endtoend.RequireValue(t, f.OpenSession(3), namespace+"/ci/key", []byte("value"))
+}

@@ -142,3 +142,22 @@ func (f *fixture) testVaultImport(t *testing.T) {
 	requireVersions("a", "destroyed", "deleted", "destroyed", "destroyed", numbers, "six")
 	requireVersions("empty", "native")
 }
+
+func (f *fixture) testVaultVersion1Import(t *testing.T) {
+	const prefix = "org1/default/version-1/"
+	vault, importVault := f.startVault(t, prefix)
+	vault.responses.Store("/v1/sys/internal/ui/mounts/secret?", `{"type":"transit"}`)
+	require.Contains(t, importVault(2), `the type "transit"`)
+	vault.responses.Store("/v1/sys/internal/ui/mounts/secret?", `{"type":"kv","options":null}`)
+	vault.responses.Store("?list=true", `{"keys":["a/","native"]}`)
+	vault.responses.Store("a/?list=true", `{"keys":["b"]}`)
+	vault.responses.Store("a/b?", `{"user":"app"}`)
+	vault.responses.Store("native?", `{"value":"first"}`)
+	require.Contains(t, importVault(0), "2 created")
+	require.Contains(t, importVault(0), "2 unchanged")
+
+	f.putValue(t, prefix+"native", "written here")
+	vault.responses.Store("a/b?", `{"value":"second"}`)
+	require.Contains(t, importVault(1), "1 updated, 0 unchanged, 1 skipped")
+	f.requireValues(t, prefix, map[string]string{"a/b": "second", "native": "written here"})
+}

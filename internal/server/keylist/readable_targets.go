@@ -1,24 +1,28 @@
-package agent
+package keylist
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"maps"
-	"net/http"
 	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
-	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
 
 // maxAccessCheckCount bounds how often one request checks a target whose access keeps changing.
 const maxAccessCheckCount = 8
 
+// ErrAccessChanged reports grants that have changed during each of several checks.
+var ErrAccessChanged = errors.New("repeat the request")
+
 func newAccessChangedError(target string) error {
-	return newStatusError(http.StatusServiceUnavailable,
-		"the access to %s has changed during each of %d checks; repeat the request", target, maxAccessCheckCount)
+	return fmt.Errorf("the access to %s has changed during each of %d checks; %w",
+		target, maxAccessCheckCount, ErrAccessChanged)
 }
 
 // targetList is the result of listGrantedTargets.
@@ -31,12 +35,11 @@ type targetList struct {
 	lastChange uint64
 }
 
-// splitByNamespace returns the parts of l by the prefixes of their namespaces.
-func (l targetList) splitByNamespace() map[string]targetList {
+// splitByChild returns the parts of l by the prefixes and keys that are directly under outer.
+func (l targetList) splitByChild(outer string) map[string]targetList {
 	lists := map[string]targetList{}
 	for target, containsPageEnd := range l.targets {
-		segments := strings.SplitN(target, "/", 3)
-		prefix := segments[0] + "/" + segments[1] + "/"
+		prefix := outer + strings.SplitAfterN(target[len(outer):], "/", 2)[0]
 		if lists[prefix].targets == nil {
 			lists[prefix] = targetList{targets: map[string]bool{}, ownTargets: l.ownTargets, lastChange: l.lastChange}
 		}
@@ -46,12 +49,14 @@ func (l targetList) splitByNamespace() map[string]targetList {
 }
 
 // listCompanyTargets returns the namespaces in which the session has access, and the targets of the company's grants.
-func (c *call) listCompanyTargets() (namespaces map[string]bool, list targetList, err error) {
-	pages, err := c.listNamespacePages()
+func (l Lister) listCompanyTargets(
+	ctx context.Context, company string,
+) (namespaces map[string]bool, list targetList, err error) {
+	pages, err := l.listNamespacePages(ctx, company)
 	if err != nil {
 		return nil, list, err
 	}
-	if list, err = c.listGrantedTargets(c.mount.target + "/"); err != nil {
+	if list, err = l.listGrantedTargets(ctx, company+"/"); err != nil {
 		return nil, list, err
 	}
 	namespaces = map[string]bool{}
@@ -67,7 +72,7 @@ func (c *call) listCompanyTargets() (namespaces map[string]bool, list targetList
 	}
 	remaining := maps.Clone(list.targets)
 	if maps.DeleteFunc(remaining, isOtherNamespace); len(remaining) < len(list.targets) {
-		laterPages, err := c.listNamespacePages()
+		laterPages, err := l.listNamespacePages(ctx, company)
 		if err != nil {
 			return nil, list, err
 		}
@@ -78,11 +83,10 @@ func (c *call) listCompanyTargets() (namespaces map[string]bool, list targetList
 	return namespaces, list, nil
 }
 
-func (c *call) listNamespacePages() (pages []client.Page, _ error) {
+func (l Lister) listNamespacePages(ctx context.Context, company string) (pages []client.Page, _ error) {
 	for after := ""; ; {
-		c.restartTimeout()
-		page, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.Page, error) {
-			return c.session.ListNamespacePage(c.ctx, c.mount.target, after)
+		page, err := runRead(ctx, l.Timeout, func(ctx context.Context) (client.Page, error) {
+			return l.Session.ListNamespacePage(ctx, company, after)
 		})
 		if pages, after = append(pages, page), page.NextAfter; err != nil || after == "" {
 			return pages, err
@@ -92,28 +96,27 @@ func (c *call) listNamespacePages() (pages []client.Page, _ error) {
 
 // listGrantedTargets returns the prefixes and keys inside outer that the session may be able to read. A key's grant can
 // move to an earlier page meanwhile, but only to a scope that contains the end of a page, so it includes those.
-func (c *call) listGrantedTargets(outer string) (targetList, error) {
+func (l Lister) listGrantedTargets(ctx context.Context, outer string) (targetList, error) {
 	list := targetList{targets: map[string]bool{}, ownTargets: map[string]bool{}}
-	id := c.session.GetID()
+	id := l.Session.GetID()
 	trustDomain, _, _ := strings.Cut(strings.TrimPrefix(id, "spiffe://"), "/")
 	groupPrefix := pki.BuildGroupID(trustDomain, "") // A renewal of the certificate can change the session's groups.
 	addScope := func(scope string, containsPageEnd bool) {
 		target := operation.ConvertToKeyOrPrefix(scope)
-		if target != outer && isCovered(target, outer) {
+		if target != outer && IsCovered(target, outer) {
 			list.targets[target] = list.targets[target] || containsPageEnd
 		}
 	}
 	for after := ""; ; {
-		c.restartTimeout()
-		page, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.GrantPage, error) {
-			return c.session.ListGrantPage(c.ctx, outer, after)
+		page, err := runRead(ctx, l.Timeout, func(ctx context.Context) (client.GrantPage, error) {
+			return l.Session.ListGrantPage(ctx, findEnclosingScope(outer), after)
 		})
 		if err != nil {
 			return targetList{}, err
 		}
 		for _, grant := range page.Grants {
 			switch {
-			case grant.Permission&client.PermissionRead == 0:
+			case grant.Permission&namePermissions == 0:
 			case operation.CoversPrincipal(grant.Grantee, id):
 				addScope(grant.Scope, false)
 				list.ownTargets[operation.ConvertToKeyOrPrefix(grant.Scope)] = true
@@ -131,6 +134,16 @@ func (c *call) listGrantedTargets(outer string) (targetList, error) {
 	}
 }
 
+// findEnclosingScope returns target, or the longest prefix of it that is within the limits of a scope.
+func findEnclosingScope(target string) (scope string) {
+	for candidate := range IterateCoveringTargets(target) {
+		if _, err := client.NormalizeScope(candidate); err == nil {
+			scope = candidate
+		}
+	}
+	return scope
+}
+
 // listScopesAround returns each possible scope that sorts at or before pageEnd, and has keys that sort after it.
 func listScopesAround(pageEnd string) (scopes []string) {
 	company, path, _ := strings.Cut(pageEnd, "/")
@@ -141,7 +154,7 @@ func listScopesAround(pageEnd string) (scopes []string) {
 			scopes = append(scopes, scope)
 		}
 	}
-	for target := range iterateCoveringTargets(pageEnd) {
+	for target := range IterateCoveringTargets(pageEnd) {
 		if strings.HasSuffix(target, "/") {
 			scopes = append(scopes, target)
 		}
@@ -155,14 +168,16 @@ func listScopesAround(pageEnd string) (scopes []string) {
 //
 // A denial alone proves nothing, because a grant can be replaced and restored. So it lists the grants again until each
 // denial is known to have held during the last list. It returns ErrDenied if the certificate is refused.
-func (c *call) findReadableTargets(outer string, list targetList, maxCount int) ([]string, error) {
+func (l Lister) findReadableTargets(
+	ctx context.Context, outer string, list targetList, maxCount int,
+) ([]string, error) {
 	check := accessCheck{outer: outer, list: list, maxCount: maxCount}
 	for range maxAccessCheckCount {
-		readable, isComplete, err := c.checkTargets(&check)
+		readable, isComplete, err := l.checkTargets(ctx, &check)
 		if err != nil || isComplete {
 			return readable, err
 		}
-		next, err := c.listGrantedTargets(outer)
+		next, err := l.listGrantedTargets(ctx, outer)
 		if err != nil {
 			return nil, err
 		}
@@ -182,11 +197,11 @@ type accessCheck struct {
 }
 
 // checkTargets reads the permissions on check.outer and the targets of check.list, and replaces check.denials.
-func (c *call) checkTargets(check *accessCheck) (readable []string, isComplete bool, _ error) {
+func (l Lister) checkTargets(ctx context.Context, check *accessCheck) (readable []string, isComplete bool, _ error) {
 	list, earlierDenials := check.list, check.denials
 	check.denials, isComplete = map[string]client.PermissionState{}, true
 	for _, target := range slices.Compact(append([]string{check.outer}, slices.Sorted(maps.Keys(list.targets))...)) {
-		if len(readable) > 0 && isCovered(target, readable[len(readable)-1]) {
+		if len(readable) > 0 && IsCovered(target, readable[len(readable)-1]) {
 			continue
 		}
 		earlier, wasDenied := earlierDenials[target]
@@ -200,14 +215,13 @@ func (c *call) checkTargets(check *accessCheck) (readable []string, isComplete b
 			check.denials[target] = earlier
 			continue
 		}
-		c.restartTimeout()
-		state, err := connpool.RetryRequest(c.ctx, client.ErrRateLimited, func() (client.PermissionState, error) {
-			return c.session.GetPermissionState(c.ctx, target)
+		state, err := runRead(ctx, l.Timeout, func(ctx context.Context) (client.PermissionState, error) {
+			return l.Session.GetPermissionState(ctx, target)
 		})
 		if err != nil {
 			return nil, false, err
 		}
-		if state.Permissions&client.PermissionRead == 0 {
+		if state.Permissions&namePermissions == 0 {
 			check.denials[target], isComplete = state, isComplete && wasDenied && state == earlier
 			if mayBeBlocked { // Reads of the other targets would only lengthen the interval that must be free of changes.
 				return readable, state == earlier, nil
