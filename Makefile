@@ -118,6 +118,11 @@ test-peers: install-peers
 	PATH="$(PEER_DIRECTORY)/vault/bin:$$PATH" NODE_PATH="$(PEER_DIRECTORY)/node_modules" HVAC_PYTHON="$(HVAC_PYTHON)" \
 		go -C comparisons test ./...
 
+# Follows docs/guide/migrate-from-vault.md, and migrates random policies. Needs micromamba.
+.PHONY: test-migration
+test-migration: $(PEER_DIRECTORY)/vault/bin/vault
+	go test -count=1 ./internal/testing/endtoend/migration -vault "$<" $(MIGRATION_TEST_FLAGS)
+
 # Needs jq, micromamba, Debian's servers and PgBouncer, and as root setpriv. The tests start their own servers.
 # The current PostgreSQL runs as another user, who may be unable to read the work tree, so its directory is temporary.
 DATABASE_SERVERS ?= postgresql,mariadb,mysql,redis

@@ -43,7 +43,7 @@ func newAccessGroupCommand() *cobra.Command {
 			Long:    "Print what apply would change. The exit status is 0 if that is nothing, and otherwise 4." + accessFileHelp,
 			Example: "  heptad access diff access.toml --prune",
 		}),
-		newExportAccessCommand(), newListAccessCommand())
+		newExportAccessCommand(), newListAccessCommand(), newImportVaultAccessCommand(), newVerifyVaultCommand())
 }
 
 type planAction func(session *client.Session, call *invocation, plan *accessfile.Plan) error

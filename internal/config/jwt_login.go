@@ -24,6 +24,8 @@ type JWTLogin struct {
 	// BoundClaims maps claim names to a string, an integer, a Boolean or an array of alternatives. The claim, or one
 	// of its elements, must equal one.
 	BoundClaims map[string]any `toml:"bound_claims,inline,omitempty"`
+	// HasGlobClaims makes each "*" in a string of BoundClaims match any text.
+	HasGlobClaims bool `toml:"has_glob_claims,omitempty"`
 	// AllowsAnySubject permits a rule without BoundClaims, for a provider that serves only this company.
 	AllowsAnySubject bool `toml:"allows_any_subject,omitempty"`
 	// Role is the name by which a login can select this rule.
@@ -78,6 +80,22 @@ func (l *JWTLogin) validate(fields *validator, prefix string) {
 		review.CAFile = cmp.Or(review.CAFile, l.CAFile)
 		fields.resolveOptionalPath(&review.CAFile)
 	}
+}
+
+// RestrictsSubjects reports whether the rule binds a claim besides iss and aud, which every account can match.
+func (l *JWTLogin) RestrictsSubjects() bool {
+	matchesAnyText := func(value any) bool {
+		text, _ := value.(string)
+		return l.HasGlobClaims && text != "" && strings.Trim(text, "*") == ""
+	}
+	for name, value := range l.BoundClaims {
+		alternatives, _ := value.([]any)
+		isOpen := matchesAnyText(value) || slices.ContainsFunc(alternatives, matchesAnyText)
+		if !isOpen && !slices.Contains([]string{"iss", "aud"}, strings.TrimPrefix(name, "/")) {
+			return true
+		}
+	}
+	return false
 }
 
 func isUnsupportedClaim(value any) bool {

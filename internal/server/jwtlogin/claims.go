@@ -9,6 +9,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ryanuber/go-glob"
+
+	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
@@ -58,18 +61,22 @@ func listElements(value any) []any {
 	return []any{value}
 }
 
-// checkClaim requires that an element of the claim has the type and value of an element of expected. Its error does
-// not reveal expected.
-func (c claimSet) checkClaim(name string, expected any) error {
+// checkClaim requires that an element of the claim has the type and value of one that rule binds it to, or
+// matches such a glob. Its error does not reveal those.
+func (c claimSet) checkClaim(name string, rule *config.JWTLogin) error {
 	value := c.findClaim(name)
 	if value == nil {
 		return fmt.Errorf("the JWT lacks the bound claim %q", name)
 	}
-	for _, alternative := range listElements(expected) {
+	for _, alternative := range listElements(rule.BoundClaims[name]) {
 		if integer, isInteger := alternative.(int64); isInteger {
 			alternative = json.Number(strconv.FormatInt(integer, 10))
 		}
-		if slices.Contains(listElements(value), alternative) {
+		pattern, isText := alternative.(string)
+		if slices.ContainsFunc(listElements(value), func(element any) bool {
+			text, isElementText := element.(string)
+			return element == alternative || (rule.HasGlobClaims && isText && isElementText && glob.Glob(pattern, text))
+		}) {
 			return c.checkEmailVerified(name)
 		}
 	}

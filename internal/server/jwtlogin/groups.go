@@ -101,9 +101,9 @@ func (v *Verifier) listOmittedGroups(applied *rule, login *Login) (omitted []str
 // mayMatchSubject reports whether claims satisfy the rule's bound claims. A subject can leave a claim out of its token,
 // so an absent one counts as satisfied if the rule yields the same workload.
 func (r *rule) mayMatchSubject(claims claimSet, isSameWorkload bool) bool {
-	for name, expected := range r.settings.BoundClaims {
+	for name := range r.settings.BoundClaims {
 		isUnknown := claims.findClaim(name) == nil || claims.isDistributed(name)
-		if claims.checkClaim(name, expected) != nil && (!isUnknown || !isSameWorkload) {
+		if claims.checkClaim(name, r.settings) != nil && (!isUnknown || !isSameWorkload) {
 			return false
 		}
 	}

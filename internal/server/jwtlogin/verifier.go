@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -116,22 +115,12 @@ func (v *Verifier) addRule(added *rule, logger *slog.Logger) (err error) {
 			return err
 		}
 	}
-	if !added.settings.AllowsAnySubject && !added.restrictsSubjects() {
+	if !added.settings.AllowsAnySubject && !added.settings.RestrictsSubjects() {
 		return errors.New("bound_claims: the rule admits every account of its provider; bind a claim that names " +
 			"yours, or set allows_any_subject = true if all of them may log in")
 	}
 	v.rules = append(v.rules, added)
 	return nil
-}
-
-// restrictsSubjects reports whether the rule binds a claim besides iss and aud, which every account can match.
-func (r *rule) restrictsSubjects() bool {
-	for name := range r.settings.BoundClaims {
-		if !slices.Contains([]string{"iss", "aud"}, strings.TrimPrefix(name, "/")) {
-			return true
-		}
-	}
-	return false
 }
 
 // canShareNames reports whether two rules that yield one name always mean one workload: the name is
@@ -235,7 +224,7 @@ func (v *Verifier) applyRule(applied *rule, verdict signatureVerdict, registered
 		return Login{}, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(applied.settings.BoundClaims)) {
-		if err := claims.checkClaim(name, applied.settings.BoundClaims[name]); err != nil {
+		if err := claims.checkClaim(name, applied.settings); err != nil {
 			return Login{}, err
 		}
 	}

@@ -171,3 +171,21 @@ func TestKeyRotationIsFollowedByDiscoveryAndInFile(t *testing.T) {
 		requireRefusal(t, verifier, oldToken, "matches no key")
 	}
 }
+
+func TestGlobsMatchOnlyWhereTheRuleAsksForThem(t *testing.T) {
+	provider := jwtlogintest.NewProvider(t)
+	rule := provider.BuildRule("ci")
+	rule.AllowsAnySubject, rule.BoundClaims = false, claimMap{"repository": []any{"acme/*", "*-tools"}}
+	requireRefusal(t, newTestVerifier(t, rule), provider.SignToken(claimMap{"repository": "acme/api"}), "differs")
+	rule.HasGlobClaims = true
+	verifier := newTestVerifier(t, rule)
+	for _, repository := range []any{"acme/api", []any{1, "other/build-tools"}} {
+		requireWorkloadName(t, verifier, provider.SignToken(claimMap{"repository": repository}), "ci")
+	}
+	for _, repository := range []any{"not-acme/api", "acme", claimMap{"acme/api": true}} {
+		requireRefusal(t, verifier, provider.SignToken(claimMap{"repository": repository}), "differs")
+	}
+	rule.BoundClaims = claimMap{"repository": []any{"acme/api", "*"}}
+	_, err := NewVerifier([]config.JWTLogin{rule}, discardLogger)
+	require.ErrorContains(t, err, "admits every account")
+}
