@@ -119,6 +119,9 @@ func (k *keyImport) compareVersions(ctx context.Context, hasNewVersions bool) (o
 }
 
 func (k *keyImport) readValue(ctx context.Context, version uint64) ([]byte, error) {
+	if version == k.current.Version && k.currentPut != nil {
+		return k.current.Value, nil
+	}
 	secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) {
 		return k.importer.Session.GetVersion(ctx, k.Key, version)
 	})

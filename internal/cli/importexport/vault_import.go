@@ -51,23 +51,30 @@ func (i *Importer) ImportVault(ctx context.Context, source *VaultSource, names [
 		}
 		copyKey = func(key *keyImport, ctx context.Context) error { return key.copyKey(ctx, mountSettings) }
 	}
+	names, err := i.createKeys(ctx, source, names, copyKey)
+	if err != nil {
+		return err
+	}
 	return RunConcurrently(ctx, VaultConcurrency, len(names), func(ctx context.Context, index int) error {
 		var key *keyImport
 		err := retryOnChangeConflict(ctx, func() (changePosition, error) {
-			key = &keyImport{importer: i, source: source, name: names[index], Outcome: Outcome{Key: i.Prefix + names[index]}}
+			key = i.newKeyImport(source, names[index])
 			err := copyKey(key, ctx)
 			return key.existingChange, err
 		})
-		for _, reason := range []error{ErrDiverged, client.ErrInvalid, ErrVaultDenied, ErrVaultNotFound} {
-			if errors.Is(err, reason) {
-				key.Action, key.Err, err = ActionSkip, err, nil
-			}
+		if isReasonToSkip(err) {
+			key.Action, key.Err, err = ActionSkip, err, nil
 		}
 		if err == nil {
 			i.reportOutcomes(key.Outcome)
 		}
 		return err
 	})
+}
+
+func isReasonToSkip(err error) bool {
+	reasons := []error{ErrDiverged, client.ErrInvalid, ErrVaultDenied, ErrVaultNotFound}
+	return slices.ContainsFunc(reasons, func(reason error) bool { return errors.Is(err, reason) })
 }
 
 // keyImport is one attempt to copy a key.
@@ -89,6 +96,15 @@ type keyImport struct {
 	baseImportID uint64
 	// replacesHistory makes the first and only transaction purge the key.
 	replacesHistory bool
+	// isBatched takes the key for absent, and leaves its one transaction in batchedOperations.
+	isBatched         bool
+	batchedOperations []client.Operation
+	// current is the result of readCurrent.
+	current client.Secret
+}
+
+func (i *Importer) newKeyImport(source *VaultSource, name string) *keyImport {
+	return &keyImport{importer: i, source: source, name: name, Outcome: Outcome{Key: i.Prefix + name}}
 }
 
 func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (err error) {
@@ -145,17 +161,30 @@ func (k *keyImport) copyKey(ctx context.Context, mountSettings vaultSettings) (e
 	return nil
 }
 
+// readCurrent reads the key's current version and last change.
+func (k *keyImport) readCurrent(ctx context.Context) (err error) {
+	if !k.isBatched {
+		k.current, err = sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) {
+			return k.importer.Session.Get(ctx, k.Key)
+		})
+		if err == nil {
+			k.currentPut = new(client.NewPut(k.Key, k.current.Value).WithDefaultExpiry(k.current.DeletionTime))
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	k.existingChange = getChangePosition(k.Key, k.current)
+	k.isUnchanged = client.NewChangeCondition(k.Key, k.current.ChangeSequence, k.current.ChangeIndex)
+	return nil
+}
+
 // readExisting reads the key's last change first, so that isUnchanged covers all that the comparison reads.
 func (k *keyImport) readExisting(ctx context.Context) error {
-	secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) { return k.importer.Session.Get(ctx, k.Key) })
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+	err := k.readCurrent(ctx)
+	if err != nil || k.isBatched {
+		k.Action = ActionCreate
 		return err
 	}
-	if err == nil {
-		k.currentPut = new(client.NewPut(k.Key, secret.Value).WithDefaultExpiry(secret.DeletionTime))
-	}
-	k.existingChange = getChangePosition(k.Key, secret)
-	k.isUnchanged = client.NewChangeCondition(k.Key, secret.ChangeSequence, secret.ChangeIndex)
 	k.existing, err = sendRequest(ctx, k.importer, func(ctx context.Context) (client.KeyMetadata, error) {
 		return k.importer.Session.GetMetadata(ctx, k.Key)
 	})
@@ -200,9 +229,6 @@ func convertVaultObject(object []byte, version uint64) ([]byte, error) {
 // commitVersions applies operations and the key's settings in one transaction, unless someone else has
 // changed the key. The settings are suspended during the puts, which they would refuse, expire or prune.
 func (k *keyImport) commitVersions(ctx context.Context, operations []client.Operation) error {
-	if k.importer.IsDryRun {
-		return nil
-	}
 	suspended := client.MetadataUpdate{
 		CASRequired: new(false), DeleteVersionAfter: new(time.Duration),
 		MaxVersions:         new(uint32(max(1, len(k.original.Versions)))),
@@ -212,13 +238,25 @@ func (k *keyImport) commitVersions(ctx context.Context, operations []client.Oper
 		MaxVersions: &k.original.MaxVersions, CASRequired: &k.original.CASRequired, DeleteVersionAfter: new(time.Duration(k.original.DeleteVersionAfter)),
 		ClearCustomMetadata: true, SetCustomMetadata: k.original.CustomMetadata,
 	}
-	preamble := []client.Operation{k.isUnchanged}
+	var preamble []client.Operation
 	if k.replacesHistory {
 		preamble = append(preamble, client.NewPurge(k.Key))
 	}
-	result, err := k.importer.commitOperations(ctx, slices.Concat(
-		preamble, []client.Operation{client.NewUpdateMetadata(k.Key, suspended)},
-		operations, []client.Operation{client.NewUpdateMetadata(k.Key, settings).WithImportID(k.baseImportID)}))
+	isComplete := int(k.original.CurrentVersion) == len(k.original.Versions)
+	if !k.isBatched || !isComplete || len(k.original.Versions) > wire.DefaultMaxVersions { // Or the defaults do the same.
+		preamble = append(preamble, client.NewUpdateMetadata(k.Key, suspended))
+	}
+	update := client.NewUpdateMetadata(k.Key, settings).WithImportID(k.baseImportID)
+	return k.commitIfUnchanged(ctx, slices.Concat(preamble, operations, []client.Operation{update}))
+}
+
+// commitIfUnchanged applies operations in one transaction, unless someone else has changed the key.
+func (k *keyImport) commitIfUnchanged(ctx context.Context, operations []client.Operation) error {
+	if operations = slices.Insert(operations, 0, k.isUnchanged); k.isBatched || k.importer.IsDryRun {
+		k.batchedOperations = operations
+		return nil
+	}
+	result, err := k.importer.commitOperations(ctx, operations)
 	if err == nil {
 		k.isUnchanged = client.NewChangeCondition(k.Key, result.Sequence, result.Index)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"github.com/rivenmoor/heptad/client"
@@ -23,31 +22,25 @@ func (k *keyImport) copyVersion1Key(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	current, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) {
-		return k.importer.Session.Get(ctx, k.Key)
-	})
-	k.existingChange = getChangePosition(k.Key, current)
-	switch {
-	case err != nil && !errors.Is(err, client.ErrNotFound):
+	if err := k.readCurrent(ctx); err != nil {
 		return err
-	case err == nil && bytes.Equal(current.Value, value):
+	}
+	switch hasValue := k.currentPut != nil; {
+	case k.isBatched && len(value) > maxBatchedKeyBytes:
+		return errNotBatchable
+	case hasValue && bytes.Equal(k.current.Value, value):
 		k.Action = ActionUnchanged
 		return nil
-	case current.CurrentVersion == 0:
+	case k.current.CurrentVersion == 0:
 		k.Action = ActionCreate
-	case current.ImportID == version1ImportID && err == nil:
+	case hasValue && k.current.ImportID == version1ImportID:
 		k.Action = ActionUpdate
 	default:
 		return fmt.Errorf("%w: its current version was written or changed here, and differs from Vault's value", ErrDiverged)
 	}
-	if !k.importer.IsDryRun {
-		_, err = k.importer.commitOperations(ctx, []client.Operation{
-			client.NewChangeCondition(k.Key, current.ChangeSequence, current.ChangeIndex),
-			client.NewPut(k.Key, value).WithExpectedVersion(current.CurrentVersion).WithImportID(version1ImportID),
-		})
-		if err != nil {
-			return err
-		}
+	put := client.NewPut(k.Key, value).WithExpectedVersion(k.current.CurrentVersion).WithImportID(version1ImportID)
+	if err := k.commitIfUnchanged(ctx, []client.Operation{put}); err != nil {
+		return err
 	}
 	k.VersionCount = 1
 	return nil

@@ -46,12 +46,18 @@ func (a *versionAppender) hasRoomFor(value []byte) bool {
 	for _, version := range a.pending {
 		byteCount += len(version.value)
 	}
+	if a.isBatched && byteCount-maxMetadataBytes > maxBatchedKeyBytes {
+		return false
+	}
 	return len(a.pending) < maxVersionsPerTransaction && byteCount <= maxBatchBytes
 }
 
 // commitPart saves the pending versions up to the last with a value. If all are placeholders, which leave room for any
 // value, the last of them repeats the key's current value until the next transaction.
 func (a *versionAppender) commitPart(ctx context.Context) error {
+	if a.isBatched {
+		return errNotBatchable
+	}
 	if a.replacesHistory {
 		return fmt.Errorf("%w: %s, and its history exceeds one transaction", ErrDiverged, shiftedNumbersReason)
 	}
