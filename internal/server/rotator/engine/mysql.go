@@ -53,7 +53,7 @@ func newMySQL(connection string) (Engine, error) {
 	settings.User = parsed.User.Username()
 	settings.Passwd, _ = parsed.User.Password()
 	settings.InterpolateParams = true // Saves the round trips of prepared statements.
-	settings.Logger = &mysql.NopLogger{}
+	settings.Logger, settings.DialFunc = &mysql.NopLogger{}, dialMySQL
 	return &mySQLEngine{settings: settings, guard: newLoginGuard()}, nil
 }
 

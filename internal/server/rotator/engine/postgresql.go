@@ -14,6 +14,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -26,6 +27,8 @@ const (
 	// scramIterationCount and scramSaltBytes are PostgreSQL's defaults.
 	scramIterationCount = 4096
 	scramSaltBytes      = 16
+	// defaultConnectTimeout bounds a login at one address, after which the driver tries the next.
+	defaultConnectTimeout = 10 * time.Second
 
 	sqlStateProtocolViolation     = "08P01"
 	sqlStateInvalidCatalogName    = "3D000"
@@ -58,6 +61,7 @@ func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
 		return nil, errInvalidParameters
 	}
 	settings.MaxConns, settings.MaxConnIdleTime = int32(maxConnections), settings.HealthCheckPeriod
+	settings.ConnConfig.ConnectTimeout = cmp.Or(settings.ConnConfig.ConnectTimeout, defaultConnectTimeout)
 	// The server's default is the user's name, which would differ in CheckLogin.
 	settings.ConnConfig.Database = cmp.Or(settings.ConnConfig.Database, settings.ConnConfig.User)
 	settings.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeExec // A pooler may lack prepared statements.

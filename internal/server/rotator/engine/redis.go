@@ -59,13 +59,12 @@ func (e *redisEngine) GetAdministrator() string { return cmp.Or(e.options.Userna
 
 // newRedisSession returns a client that dials only once, because a fence ends with its connection.
 func newRedisSession(options redis.Options) *redis.Client {
-	dial := redis.NewDialer(&options)
 	var hasDialed atomic.Bool
-	options.Dialer = func(ctx context.Context, network, address string) (net.Conn, error) {
+	options.Dialer = func(ctx context.Context, _, address string) (net.Conn, error) {
 		if hasDialed.Swap(true) {
 			return nil, net.ErrClosed
 		}
-		return dial(ctx, network, address)
+		return dialServer(ctx, address, options.TLSConfig, pingRedis)
 	}
 	return redis.NewClient(&options)
 }
