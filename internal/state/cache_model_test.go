@@ -116,7 +116,11 @@ func (r *cacheRun) drawRequest() *operation.Request {
 	case 2, 3:
 		return r.signTransaction(r.owner, r.drawAccessChange())
 	case 4:
-		return r.signTransaction(r.owner, drawElement(r.random, buildDelete(r.drawKey()), buildPurge(r.drawKey())))
+		wrap := &wire.KeyWrap{DataKeyVersion: 1 + r.random.Uint64N(2), Company: "org1", Ciphertext: fmt.Append(nil, r.now)}
+		repair := &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: &wire.RepairWraps{
+			Namespace: r.drawScope(), Wraps: []*wire.KeyWrap{wrap},
+		}}}
+		return r.signTransaction(r.owner, drawElement(r.random, buildDelete(r.drawKey()), buildPurge(r.drawKey()), repair))
 	default:
 		return r.signTransaction(drawElement(r.random, r.owner, drawElement(r.random, r.workloads...)), r.drawPut())
 	}
@@ -128,7 +132,7 @@ func (r *cacheRun) drawRead() (pkitest.Key, *wire.Query) {
 	switch r.random.IntN(12) {
 	case 0:
 		query := buildWrapsQuery(reader)
-		query.GetWraps().Namespace = scope
+		query.GetWraps().Namespace, query.GetWraps().DataKeyVersion = scope, r.random.Uint64N(3)
 		return r.issuer, query
 	case 1:
 		query := &wire.CommitmentsQuery{Namespaces: []string{scope}, Versions: []uint64{r.random.Uint64N(4)}}

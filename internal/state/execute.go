@@ -162,6 +162,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	e := m.newExecutor(parent.head.Epoch, parent.chains, parent.cache, record)
 	e.rules, e.nextSequence = block.Rules, block.Sequence
 	e.derivedState, e.digests = parent.derivedState, growDigestCache(parent.digests, m.database, block.Sequence)
+	e.writes.dataKeys, e.writes.sequence = &e.dataKeys, block.Sequence
 
 	writeCount := block.GetWriteCount()
 	e.resultBytes.nextBytes, e.auditBytes.nextBytes = writeCount*typicalResultBytes, writeCount*typicalAuditEntryBytes

@@ -63,6 +63,7 @@ type derivedState struct {
 	signers     *signerCache
 	outcomes    *outcomeIndex
 	changeIndex *changeIndex
+	dataKeys    dataKeyCache
 }
 
 type publishedState struct {

@@ -9,6 +9,9 @@ import (
 type meteredBatch struct {
 	batch     *mvcc.Batch
 	workCount int64
+	// dataKeys, if not nil, learns of the writes of the block at sequence.
+	dataKeys *dataKeyCache
+	sequence uint64
 }
 
 func (w *meteredBatch) Get(key []byte) ([]byte, error) { return w.AppendValue(nil, key) }
@@ -25,7 +28,7 @@ func (w *meteredBatch) Scan(start, end []byte, visit func(key, value []byte) boo
 
 func (w *meteredBatch) setValue(key, value []byte) {
 	w.batch.Set(key, value)
-	w.workCount += computeRecordWork(key, value)
+	w.countWrite(key, value)
 }
 
 func (w *meteredBatch) setRecord(key []byte, record wire.Encodable) {
@@ -39,10 +42,15 @@ func (w *meteredBatch) insertRecord(key []byte, record wire.Encodable) {
 
 func (w *meteredBatch) encodeRecord(key, value []byte, record wire.Encodable) {
 	wire.EncodeInto(value, record)
-	w.workCount += computeRecordWork(key, value)
+	w.countWrite(key, value)
 }
 
 func (w *meteredBatch) deleteKey(key []byte) {
 	w.batch.Delete(key)
-	w.workCount += computeRecordWork(key, nil)
+	w.countWrite(key, nil)
+}
+
+func (w *meteredBatch) countWrite(key, value []byte) {
+	w.workCount += computeRecordWork(key, value)
+	w.dataKeys.observeWrite(key, w.sequence)
 }

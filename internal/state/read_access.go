@@ -99,18 +99,20 @@ func (q *queryEvaluator) readCommitments(query *wire.CommitmentsQuery) *wire.Que
 	if keyCount == 0 || keyCount > wire.MaxPageCount || keyCount != len(query.Versions) {
 		return &wire.QueryResult{Code: wire.Code_CODE_INVALID}
 	}
-	result := &wire.QueryResult{Code: wire.Code_CODE_OK, Commitments: make([][]byte, keyCount), OriginClusterId: q.getOriginID()}
+	result := &q.result
+	result.Code, result.Commitments, result.OriginClusterId = wire.Code_CODE_OK, make([][]byte, keyCount), q.getOriginID()
 	for index, version := range query.Versions {
 		access := q.authorizeScope(q.reader, query.Namespaces[index], "", permissionAny)
 		if q.hasTooManyNamespaces() {
 			return &wire.QueryResult{Code: wire.Code_CODE_LIMIT_EXCEEDED}
 		}
 		if version != 0 && version <= access.chain.getDataKeyStatus().GetVersion() {
-			dataKey := &wire.DataKey{}
-			if !q.loadRecord(buildNumberedKey(tableDataKey, query.Namespaces[index], version), dataKey) {
+			key := q.scratch.buildNumberedKey(tableDataKey, query.Namespaces[index], version)
+			dataKey := loadDataKeyRecord[wire.DataKey](q, key)
+			if dataKey == nil {
 				q.observeScopes(&access.chain)
 			}
-			result.Commitments[index] = dataKey.Commitment
+			result.Commitments[index] = dataKey.GetCommitment()
 		}
 	}
 	return result
@@ -206,11 +208,18 @@ func (q *queryEvaluator) readWraps(query *wire.WrapsQuery) *wire.QueryResult {
 	if version == 0 {
 		version = scope.record.DataKeyStatus.Version
 	}
-	var record wire.WrapsRecord
-	if !q.loadRecord(buildWrapsKey(scope.name, version, q.getCompanyName(q.reader.Member), query.IsRecovery), &record) {
+	wrapsKey := buildWrapsKey(scope.name, version, q.getCompanyName(q.reader.Member), query.IsRecovery)
+	record := loadDataKeyRecord[wire.WrapsRecord](q, wrapsKey)
+	if record == nil {
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}
 	}
-	return &wire.QueryResult{Code: wire.Code_CODE_OK, Wraps: &wire.WrappedDataKey{DataKey: q.loadDataKey(scope.name, version), Wraps: record.Wraps}}
+	key := q.scratch.buildNumberedKey(tableDataKey, scope.name, version)
+	wraps := &wire.WrappedDataKey{DataKey: loadDataKeyRecord[wire.DataKey](q, key), Wraps: record.Wraps}
+	if wraps.DataKey == nil {
+		q.reportMissingRecord(key)
+	}
+	q.result.Code, q.result.Wraps = wire.Code_CODE_OK, wraps
+	return &q.result
 }
 
 func (q *queryEvaluator) readWrapDigests(query *wire.WrapDigestsQuery) *wire.QueryResult {
