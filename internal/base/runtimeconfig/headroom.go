@@ -1,6 +1,7 @@
 package runtimeconfig
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -16,7 +17,8 @@ const (
 	minCollectionInterval = 10 * time.Second
 	maxCollectionInterval = time.Minute
 	// The time of a collection follows the part of the heap that has pointers. Above baseScanBytes of that, the
-	// intervals and the limit of the headroom grow in proportion.
+	// limit of the headroom grows in proportion. The intervals grow with the square root, which divides the cost of a
+	// larger heap between memory and processor time.
 	baseScanBytes = 128 << 20
 	// minPercent keeps a live heap that outgrows the headroom from being collected continuously.
 	minPercent = 50
@@ -58,7 +60,8 @@ type headroom struct {
 	// exceed maxSpareBytes, which suits the machine's memory.
 	basePercent             int
 	maxBytes, maxSpareBytes uint64
-	// maxScaledBytes replaces both limits if it is higher, as far as the heap's pointers justify that.
+	// maxScaledBytes replaces both limits if it is higher, as far as the heap's pointers justify that. Only frequent
+	// collections take the headroom there, and not the base.
 	maxScaledBytes uint64
 	byteCount      uint64
 }
@@ -69,14 +72,15 @@ func (h *headroom) computePercent(liveBytes, scanBytes uint64, interval time.Dur
 	if scale := float64(scanBytes) / baseScanBytes; scale > 1 {
 		scaledBytes := min(uint64(scale*float64(min(maxBytes, maxSpareBytes))), h.maxScaledBytes)
 		maxBytes, maxSpareBytes = max(maxBytes, scaledBytes), max(maxSpareBytes, scaledBytes)
-		interval = time.Duration(float64(interval) / scale)
+		interval = time.Duration(float64(interval) / math.Sqrt(scale))
 	}
 	if interval < minCollectionInterval {
 		h.byteCount *= 2
 	} else if interval > maxCollectionInterval {
 		h.byteCount /= 2
 	}
-	h.byteCount = min(maxBytes, max(min(h.byteCount, maxSpareBytes), liveBytes*uint64(h.basePercent)/100))
+	baseBytes := min(h.maxBytes, liveBytes*uint64(h.basePercent)/100)
+	h.byteCount = max(min(h.byteCount, maxBytes, maxSpareBytes), baseBytes)
 	return max(minPercent, int(100*h.byteCount/liveBytes))
 }
 
