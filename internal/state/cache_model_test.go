@@ -4,9 +4,12 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -215,6 +218,22 @@ func (r *cacheRun) advanceFollower() {
 	}
 }
 
+// extendLog executes one or two blocks on the machine without caches.
+func (r *cacheRun) extendLog(elapsed time.Duration) {
+	r.now = r.now.Add(elapsed)
+	var requests []*operation.Request
+	for range r.random.IntN(4) {
+		requests = append(requests, r.drawRequest())
+	}
+	r.executeBlock(requests...)
+	if r.random.IntN(2) == 0 {
+		r.putInScope(r.owner, r.drawKey()) // It replaces a stale data key.
+	}
+	if r.random.IntN(8) == 0 {
+		r.workloads[r.random.IntN(len(r.workloads))] = r.issueWorkload()
+	}
+}
+
 func newCacheRun(t *testing.T, seed uint64) *cacheRun {
 	parameters := membership.NewParameters(15 * time.Minute)
 	parameters.CheckpointIntervalBlocks = 5
@@ -250,18 +269,7 @@ func TestCachedReadsMatchUncachedOnRandomLog(t *testing.T) {
 			t.Parallel()
 			r := newCacheRun(t, seed)
 			for range 400 {
-				r.now = r.now.Add(drawElement(r.random, time.Millisecond, 20*time.Millisecond, 400*time.Millisecond))
-				var requests []*operation.Request
-				for range r.random.IntN(4) {
-					requests = append(requests, r.drawRequest())
-				}
-				r.executeBlock(requests...)
-				if r.random.IntN(2) == 0 {
-					r.putInScope(r.owner, r.drawKey()) // It replaces a stale data key.
-				}
-				if r.random.IntN(8) == 0 {
-					r.workloads[r.random.IntN(len(r.workloads))] = r.issueWorkload()
-				}
+				r.extendLog(drawElement(r.random, time.Millisecond, 20*time.Millisecond, 400*time.Millisecond))
 				r.advanceFollower()
 			}
 			for _, code := range []wire.Code{
@@ -270,5 +278,55 @@ func TestCachedReadsMatchUncachedOnRandomLog(t *testing.T) {
 				require.Greater(t, r.codeCounts[code], 100, "code=%s", code)
 			}
 		})
+	}
+}
+
+// The whole log lasts less than the history, so each answer can be compared afterward.
+func TestCachedReadsMatchUncachedDuringExecution(t *testing.T) {
+	type cachedRead struct {
+		reader pkitest.Key
+		query  *wire.Query
+		answer Answer
+	}
+	r := newCacheRun(t, 0)
+	var candidates []cachedRead
+	for range 150 {
+		r.extendLog(time.Millisecond)
+		reader, query := r.drawRead()
+		candidates = append(candidates, cachedRead{reader: reader, query: query})
+		r.readers[reader.Identity] = NewReader(reader.Identity)
+	}
+	executeAndPersist(t, r.follower, r.blocks[0]) // The genesis state has another log time.
+	var answered [3][]cachedRead
+	var readers sync.WaitGroup
+	turns := make(chan struct{})
+	for index := range answered {
+		readers.Go(func() {
+			var batch ReadBatch
+			for range turns {
+				for range 20 {
+					read, sequence := candidates[rand.IntN(len(candidates))], r.follower.GetExecutedSequence()
+					planned := PlannedRead{Reader: r.readers[read.reader.Identity], EncodedQuery: wire.Encode(read.query)}
+					r.follower.PrefetchReads(&batch, []PlannedRead{planned})
+					_, err := r.follower.ReadInBatch(&batch, planned.Reader, read.query, sequence, ReadOptions{})
+					assert.NoError(t, err)
+					read.answer, read.answer.ExecutedSequence = batch.answer, sequence
+					answered[index] = append(answered[index], read)
+				}
+				batch.Release()
+			}
+		})
+	}
+	for _, block := range r.blocks[1:] {
+		turns <- struct{}{}
+		executeAndPersist(t, r.follower, block)
+	}
+	close(turns)
+	readers.Wait()
+	for _, read := range slices.Concat(answered[:]...) {
+		expected := r.readUncached(read.reader, read.query, read.answer.ExecutedSequence)
+		require.NotNil(t, expected)
+		require.Equal(t, expected.ResultDigest, read.answer.ResultDigest, "query=%v", read.query)
+		require.Equal(t, expected.LastChange, read.answer.LastChange, "query=%v", read.query)
 	}
 }

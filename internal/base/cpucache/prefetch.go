@@ -19,3 +19,10 @@ func PrefetchString(text string) {
 		prefetchRange(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
 	}
 }
+
+// PrefetchSlice loads the elements of a slice.
+func PrefetchSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	}
+}

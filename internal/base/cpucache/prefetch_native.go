@@ -4,7 +4,7 @@ package cpucache
 
 import "unsafe"
 
-// prefetchRange loads each line of 64 bytes that overlaps the range. byteCount is positive.
+// prefetchRange loads each line of 64 bytes that overlaps the range.
 //
 //go:noescape
 func prefetchRange(start unsafe.Pointer, byteCount uintptr)

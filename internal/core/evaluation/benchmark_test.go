@@ -321,7 +321,9 @@ func BenchmarkFleet(b *testing.B) {
 		})
 	}
 	f.revokeWorkloads()
-	runBenchmark("DigestAfterStart", func(*testing.B) float64 { return f.runReads(kinds[0], 100_000) })
+	runBenchmark("DigestAfterStart", func(*testing.B) float64 {
+		return f.runReads(readKind{"AfterStart", false, kinds[0].drawRead}, 100_000)
+	})
 	e := NewEvaluator(f, nil)
 	for _, reader := range f.readers { // A session's first read looks up its revocations.
 		_, err := e.IsRevoked(reader)
@@ -345,8 +347,6 @@ func BenchmarkFleet(b *testing.B) {
 	})
 	runBenchmark("DigestAfterRevocation", func(*testing.B) float64 {
 		f.revokeWorkloads()
-		kind := kinds[0]
-		kind.name = "AfterRevocation"
-		return f.runReads(kind, 100_000)
+		return f.runReads(readKind{"AfterRevocation", false, kinds[0].drawRead}, 100_000)
 	})
 }

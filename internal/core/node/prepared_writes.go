@@ -29,6 +29,8 @@ type preparedBlock struct {
 	*operation.Block
 	// prepareTime is when this process first prepared the block. It is zero if an earlier process did.
 	prepareTime time.Time
+	// overdueTime is when a deadline at the block's time becomes overdue. Every read compares it.
+	overdueTime time.Time
 	// listTargets decodes the writes at its first call.
 	listTargets func() []writeTarget
 	// getNames returns the set of the targets' names.
@@ -48,7 +50,10 @@ func (p *PreparedWrites) AddBlock(block *operation.Block, members *membership.Me
 	if !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
 		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block, members) })
 		getNames := sync.OnceValue(func() map[string]struct{} { return collectNames(listTargets()) })
-		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{Block: block, prepareTime: prepareTime, listTargets: listTargets, getNames: getNames})))
+		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{
+			Block: block, prepareTime: prepareTime, overdueTime: time.Unix(0, block.Time).Add(p.maxClockSkew),
+			listTargets: listTargets, getNames: getNames,
+		})))
 	}
 }
 
@@ -133,7 +138,7 @@ func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Quer
 
 func (p *PreparedWrites) hasOverdueTarget(block *preparedBlock, now time.Time, isMatch func(writeTarget) bool) bool {
 	// The block executes no write whose deadline precedes its time.
-	return block.IsOverdue(block.Time, now, p.maxClockSkew) && slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
+	return now.After(block.overdueTime) && slices.ContainsFunc(block.listTargets(), func(target writeTarget) bool {
 		return block.IsOverdue(target.deadlineNs, now, p.maxClockSkew) && isMatch(target)
 	})
 }

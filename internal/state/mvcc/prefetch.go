@@ -1,6 +1,6 @@
 package mvcc
 
-import "runtime"
+import "github.com/rivenmoor/heptad/internal/base/cpucache"
 
 // MaxPrefetchCount keys have about as much data as the first level of the CPU cache holds.
 const MaxPrefetchCount = 32
@@ -48,12 +48,11 @@ func (p *Prefetcher) prefetchKeys(v version, prefetchStore func(StoreSnapshot, [
 
 // prefetchOverlay removes the keys whose hash the overlay has.
 func (p *Prefetcher) prefetchOverlay(o *overlay) {
-	slots, sum := *o.slots.Load(), uint64(0)
+	slots := *o.slots.Load()
 	for _, keyHash := range p.hashes {
-		sum += slots[getFirstSlot(keyHash, len(slots))].Load()
+		cpucache.PrefetchValue(&slots[getFirstSlot(keyHash, len(slots))])
 	}
-	var group [MaxPrefetchCount]entry
-	entries, missingCount := group[:0], 0
+	missingCount := 0
 	for keyIndex, keyHash := range p.hashes {
 		index := getFirstSlot(keyHash, len(slots))
 		content := slots[index].Load()
@@ -61,35 +60,25 @@ func (p *Prefetcher) prefetchOverlay(o *overlay) {
 			index = (index + 1) & (len(slots) - 1)
 		}
 		if content != 0 {
-			entries = append(entries, o.getEntry(position(content&positionMask)))
+			prefetchStart(o.getEntry(position(content & positionMask)))
 		} else {
 			p.keys[missingCount], p.hashes[missingCount] = p.keys[keyIndex], keyHash
 			missingCount++
 		}
 	}
 	p.keys, p.hashes = p.keys[:missingCount], p.hashes[:missingCount]
-	for _, change := range entries {
-		sum += touchBytes(change)
-	}
-	runtime.KeepAlive(sum)
 }
 
-// touchBytes loads the first cache lines of data.
-func touchBytes(data []byte) (sum uint64) {
-	for offset := 0; offset < min(len(data), prefetchEntryBytes); offset += cacheLineBytes {
-		sum += uint64(data[offset])
-	}
-	return sum
-}
+// prefetchStart loads the first cache lines of data, which execution may be writing.
+func prefetchStart(data []byte) { cpucache.PrefetchSlice(data[:min(len(data), prefetchEntryBytes)]) }
 
 // prefetchChanges prepares the comparison of the leading changes with their values in previous.
 func (p *Prefetcher) prefetchChanges(previous *base, changes []Write) {
 	changes = changes[:min(len(changes), MaxPrefetchCount)]
-	var sum uint64
 	for _, change := range changes {
-		sum += touchBytes(change.Key) + touchBytes(change.Value)
+		prefetchStart(change.Key)
+		prefetchStart(change.Value)
 	}
-	runtime.KeepAlive(sum)
 	for _, change := range changes {
 		if !change.isInserted {
 			p.addStoreKey(change.Key)

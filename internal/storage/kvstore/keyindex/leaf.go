@@ -6,6 +6,8 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/crlib/crbytes"
+
+	"github.com/rivenmoor/heptad/internal/base/cpucache"
 )
 
 const (
@@ -80,13 +82,7 @@ func (l Leaf) findValue(key []byte) []byte {
 
 // prefetchBytes overlaps the cache misses of a search, in which each entry's address depends on the
 // previous entry.
-func (l Leaf) prefetchBytes() {
-	var sum byte
-	for offset := 0; offset < len(l); offset += cacheLineBytes {
-		sum += l[offset]
-	}
-	runtime.KeepAlive(sum)
-}
+func (l Leaf) prefetchBytes() { cpucache.PrefetchSlice(l) }
 
 // leafCursor decodes a leaf's entries in order. Each advance overwrites key.
 type leafCursor struct {
