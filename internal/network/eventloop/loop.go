@@ -144,6 +144,9 @@ func (l *Loop) Post(function func()) (isPosted bool) {
 // Wake makes the loop run another turn.
 func (l *Loop) Wake() { l.Post(func() {}) }
 
+// SetTick replaces Options.Tick with a duration that is not zero.
+func (l *Loop) SetTick(tick time.Duration) { l.pacer.tick = tick }
+
 // GetTime returns the time of the current turn, without reading the clock.
 func (l *Loop) GetTime() time.Time { return l.now }
 

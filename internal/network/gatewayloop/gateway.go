@@ -17,10 +17,9 @@ import (
 const (
 	// maxShardCount leaves most of a company's 32 links per member to its other gateways.
 	maxShardCount = 4
-	// A shard takes new hosts until it has fullHostCount, or works for fullBusyFraction of the time. Each busy shard
-	// costs every member a batch per tick, so one is filled before the next is used.
-	fullHostCount    = 2048
-	fullBusyFraction = 0.6
+	// A shard takes new hosts until it has fullHostCount. Each busy shard costs every member a batch per tick, so one
+	// is filled before the next is used.
+	fullHostCount = 1536
 )
 
 // Config describes a Gateway. Its functions must be safe for concurrent use.
@@ -114,7 +113,7 @@ func (g *Gateway) selectShard() (selected *shard) {
 	for _, candidate := range g.shards {
 		switch {
 		case candidate.getLinkedMembers().GetCount() < minLinkCount:
-		case candidate.hostCount.Load() < fullHostCount && candidate.measureBusyFraction() < fullBusyFraction:
+		case candidate.hostCount.Load() < fullHostCount:
 			return candidate
 		case candidate.hostCount.Load() < selected.hostCount.Load():
 			selected = candidate

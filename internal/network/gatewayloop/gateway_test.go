@@ -178,6 +178,13 @@ func TestFullShardStartsAnotherWithItsOwnLinks(t *testing.T) {
 	require.GreaterOrEqual(t, f.linkCount.Load(), int64(2*f.members.GetMemberCount()))
 }
 
+func TestTickIsLongerOnceEveryQuorumHasADistantMember(t *testing.T) {
+	const near, distant = time.Millisecond, 30 * time.Millisecond
+	require.Equal(t, localTick, selectTick(5, []time.Duration{near, near, near, near, near, distant, distant}))
+	require.Equal(t, wideAreaTick, selectTick(5, []time.Duration{near, near, near, near, distant, distant, distant}))
+	require.Equal(t, localTick, selectTick(5, []time.Duration{near, distant}), "no quorum is linked")
+}
+
 func TestFloodingHostIsReadAtABoundedRate(t *testing.T) {
 	f := newFixture(t, time.Hour)
 	host, startTime := f.dialHost(), time.Now()
@@ -186,7 +193,7 @@ func TestFloodingHostIsReadAtABoundedRate(t *testing.T) {
 		require.NoError(t, host.Queue(transport.Encoded{unknownKind, 0}))
 	}
 	f.requireEcho(host, 0, 100)
-	require.Greater(t, time.Since(startTime), messageCount*messageCost*anonymousCostFactor-maxReadDebt-10*tick)
+	require.Greater(t, time.Since(startTime), messageCount*messageCost*anonymousCostFactor-maxReadDebt-10*localTick)
 }
 
 func TestLargestIncompleteMessageIsEvictedAtTheLimit(t *testing.T) {

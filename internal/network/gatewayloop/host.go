@@ -92,7 +92,7 @@ func (h *host) HandleMessage(message []byte) {
 	h.readDebt.ChargeCost(loop.GetTime(), cost)
 	if debt := h.readDebt.GetDebt(loop.GetTime()); debt > maxReadDebt {
 		h.Conn.PauseReads()
-		time.AfterFunc(max(tick, debt-maxReadDebt), func() { loop.Post(h.Conn.ResumeReads) })
+		time.AfterFunc(max(localTick, debt-maxReadDebt), func() { loop.Post(h.Conn.ResumeReads) })
 	}
 }
 

@@ -2,6 +2,7 @@ package gatewayloop
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,9 +15,11 @@ import (
 )
 
 const (
-	tick = time.Millisecond
-	// minBusySampleInterval is the least time over which a shard's busy fraction is measured.
-	minBusySampleInterval = 500 * time.Millisecond
+	localTick = time.Millisecond
+	// wideAreaTick applies if every quorum has a member whose round trip is at least minWideAreaRoundTrip. It halves the
+	// number of batches, and adds a millisecond to a request on average.
+	wideAreaTick         = 2 * time.Millisecond
+	minWideAreaRoundTrip = 16 * time.Millisecond
 )
 
 // shard is the eventloop.Handler of one loop.
@@ -30,11 +33,6 @@ type shard struct {
 	hostCount     atomic.Int64
 	linkedMembers atomic.Uint64
 
-	// The Gateway's mutex guards the latest sample of the loop's busy time.
-	sampleTime          time.Time
-	sampledBusyDuration time.Duration
-	busyFraction        float64
-
 	// The remaining fields belong to the loop.
 	core  *assembler.Gateway
 	links [wire.MaxMemberCount]*link
@@ -44,11 +42,11 @@ type shard struct {
 }
 
 func newShard(config *Config) (*shard, error) {
-	loop, err := eventloop.New(eventloop.Options{Tick: tick})
+	loop, err := eventloop.New(eventloop.Options{Tick: localTick})
 	if err != nil {
 		return nil, err
 	}
-	s := &shard{config: config, loop: loop, sampleTime: time.Now(), uploads: uploadSet{maxBytes: maxUploadBytes}}
+	s := &shard{config: config, loop: loop, uploads: uploadSet{maxBytes: maxUploadBytes}}
 	s.core = assembler.New(assembler.Config{
 		Company: config.OwnMember, GetMembers: func() assembler.Members { return config.GetMembers() },
 		HandleMemberListStep: func(member int, step []byte) error {
@@ -76,7 +74,21 @@ func (s *shard) EndTurn(now time.Time) (deadline time.Time) {
 	}
 	clear(s.answeredHosts)
 	s.answeredHosts = s.answeredHosts[:0]
+	roundTrips := make([]time.Duration, 0, wire.MaxMemberCount)
+	for member := range s.getLinkedMembers().All() {
+		roundTrips = append(roundTrips, s.links[member].conn.GetRoundTrip())
+	}
+	s.loop.SetTick(selectTick(s.config.GetMembers().GetQuorumSize(), roundTrips))
 	return deadline
+}
+
+// selectTick takes the round trip of each link, and sorts those.
+func selectTick(quorumSize int, roundTrips []time.Duration) time.Duration {
+	slices.Sort(roundTrips)
+	if len(roundTrips) >= quorumSize && roundTrips[quorumSize-1] >= minWideAreaRoundTrip {
+		return wideAreaTick
+	}
+	return localTick
 }
 
 func (s *shard) getLinkedMembers() quorum.MemberSet { return quorum.MemberSet(s.linkedMembers.Load()) }
@@ -88,15 +100,4 @@ func (s *shard) getStatistics() assembler.Statistics {
 		return assembler.Statistics{}
 	}
 	return <-results
-}
-
-// measureBusyFraction returns the part of the time in which the loop has worked, between the last two samples. It
-// requires the Gateway's mutex.
-func (s *shard) measureBusyFraction() float64 {
-	if interval := time.Since(s.sampleTime); interval >= minBusySampleInterval {
-		busyDuration := s.loop.GetStatistics().BusyDuration
-		s.busyFraction = float64(busyDuration-s.sampledBusyDuration) / float64(interval)
-		s.sampleTime, s.sampledBusyDuration = s.sampleTime.Add(interval), busyDuration
-	}
-	return s.busyFraction
 }
