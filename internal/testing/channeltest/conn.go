@@ -27,6 +27,10 @@ type Conn struct {
 	address uint64
 	// err is why the channel has ended.
 	err error
+
+	// translate is set for a member's end of independent requests, which has requests in place of a stream.
+	translate func(*wire.ReplicaMessage)
+	requests  [][]byte
 }
 
 func newConn(exporter channel.Exporter, end channel.End, sink channel.Sink, address uint64, onClose func()) *Conn {
@@ -40,6 +44,12 @@ func (c *Conn) GetExporterValue() []byte { return c.exporter }
 
 // Send queues messages without a bound, and never blocks. It fails only after the channel has ended.
 func (c *Conn) Send(messages ...transport.Message) error {
+	if c.translate != nil {
+		for _, message := range messages {
+			c.translate(message.(*wire.ReplicaMessage))
+		}
+		return nil
+	}
 	return c.useStream(func() {
 		for _, message := range messages {
 			c.stream.QueueMessage(wire.AppendEncoded(nil, message, message.SizeVT()), 0)
@@ -88,9 +98,15 @@ func (c *Conn) useStream(send func()) error {
 		return c.err
 	}
 	send()
-	c.sink.Flush()
+	if c.translate == nil {
+		c.sink.Flush()
+	}
 	c.changed.Broadcast()
 	return nil
+}
+
+func (c *Conn) deliverRequest(request []byte) {
+	_ = c.useStream(func() { c.requests = append(c.requests, request) }) // A channel that has ended ignores requests.
 }
 
 // GetQueuedBytes returns the size of what waits for the window.
@@ -114,6 +130,11 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for ; ; c.changed.Wait() {
+		if len(c.requests) > 0 {
+			request := c.requests[0]
+			c.requests = c.requests[1:]
+			return request, nil
+		}
 		message, err := c.stream.TakeMessage(max(wire.MaxClientMessageBytes, wire.MaxReplicaMessageBytes))
 		if c.stream.OwesAcknowledgement() && c.err == nil {
 			c.stream.SendEmptyRecord(c.sink, c.address, 0)
@@ -130,7 +151,9 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 
 // Close tells the other end, and may be repeated.
 func (c *Conn) Close() {
-	_ = c.useStream(func() { c.stream.SendEmptyRecord(c.sink, c.address, channel.FlagClose) }) // It has ended either way.
+	if c.translate == nil { // It has ended either way.
+		_ = c.useStream(func() { c.stream.SendEmptyRecord(c.sink, c.address, channel.FlagClose) })
+	}
 	c.endChannel(transport.ErrClosed)
 	c.onClose()
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -26,7 +27,8 @@ type Gateway struct {
 	InterceptHandshake func(member int, pipe *gatewaynet.Pipe) bool
 
 	// channels holds each *Conn by its ID, so that a host can attach it on another connection.
-	channels sync.Map
+	channels   sync.Map
+	translated translatedChannels
 }
 
 // route is an address on a host's connection.
@@ -48,6 +50,10 @@ type hostConn struct {
 // ServeHost takes a connection with transport.GatewayProtocol. It returns once that or ctx has ended, and with
 // them the channels that were opened on it.
 func (g *Gateway) ServeHost(ctx context.Context, conn *transport.Conn) {
+	if buildinfo.UsesExchange {
+		g.assembleForHost(ctx, conn)
+		return
+	}
 	host := &hostConn{Gateway: g, conn: conn, packets: gatewaynet.NewHostConn(conn), routes: map[uint64]route{}}
 	defer host.servers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -97,13 +103,11 @@ func (h *hostConn) startHandshake(ctx context.Context, member int, address uint6
 		return route{pipe: pipe}
 	}
 	getConn := sync.OnceValue(func() *Conn {
-		defer pipe.Abort()
-		config := transport.NewServerConfig(transport.ClientProtocol, func() *tls.Certificate { return h.GetCertificate(member) })
-		handshake, err := transport.Accept(pipe.Context, pipe, config, transport.NewHandshakeLimiter(1), transport.Options{})
-		if err != nil {
+		exporter := h.acceptHandshake(member, pipe)
+		if exporter == nil {
 			return nil
 		}
-		return newConn(handshake.GetExporterValue(), channel.ReplicaEnd, h.packets, address, func() {})
+		return newConn(exporter, channel.ReplicaEnd, h.packets, address, func() {})
 	})
 	h.servers.Go(func() {
 		opened := getConn()
@@ -117,6 +121,18 @@ func (h *hostConn) startHandshake(ctx context.Context, member int, address uint6
 		h.ServeChannel(member, opened)
 	})
 	return route{pipe: pipe, getConn: getConn}
+}
+
+// acceptHandshake returns the exporter value of a handshake in member's name, or nil if it has failed.
+func (g *Gateway) acceptHandshake(member int, pipe *gatewaynet.Pipe) channel.Exporter {
+	defer pipe.Abort()
+	getCertificate := func() *tls.Certificate { return g.GetCertificate(member) }
+	config := transport.NewServerConfig(transport.ClientProtocol, getCertificate)
+	handshake, err := transport.Accept(pipe.Context, pipe, config, transport.NewHandshakeLimiter(1), transport.Options{})
+	if err != nil {
+		return nil
+	}
+	return handshake.GetExporterValue()
 }
 
 // ServeScriptedReplica has replica answer the requests of conn, until that ends.
