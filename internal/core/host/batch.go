@@ -272,6 +272,7 @@ func (h *Host) expireBatch(b *batch) {
 
 // failBatch has the open operations wait for the budget.
 func (h *Host) failBatch(b *batch) {
+	b.lane.isDraining = false
 	if b.attempt == nil {
 		h.applyReadRefusals(b, &b.original, true)
 	}
@@ -300,13 +301,10 @@ func (h *Host) releaseOperations(b *batch, release func(*Operation)) {
 
 // settleBatch takes a batch without open operations.
 func (h *Host) settleBatch(b *batch) {
-	if b.isRepetition && b.hasProgress {
-		h.budget.refundRepetition()
-	}
 	h.leaveWindow(b)
 	b.state = batchSettled
 	if b.lane.repetition == b {
-		b.lane.repetition = nil
+		b.lane.repetition, b.lane.isDraining = nil, b.hasProgress && !b.lane.failed.IsEmpty()
 	}
 }
 

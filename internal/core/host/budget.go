@@ -45,7 +45,7 @@ type budget struct {
 
 func (b *budget) recordFirstCopy() { b.bucket.RefundCost(repetitionCost / firstCopiesPerRepetition) }
 
-// refundRepetition follows one that has succeeded, so that a backlog drains while the cluster keeps up.
+// refundRepetition follows a copy that has won.
 func (b *budget) refundRepetition() { b.bucket.RefundCost(repetitionCost) }
 
 // takeRepetition charges the budget, or else schedules the time at which it can.

@@ -83,7 +83,7 @@ func (h *Host) handleRequestEnd(connection *Connection, end *wire.RequestEnd) {
 		if r := b.findRequest(end.Number); r != nil && r.connection == connection && !r.isEnded {
 			r.isEnded, r.endReason = true, end.Reason
 			r.needsResend = r.needsResend || end.Reason == wire.EndReason_END_REASON_NO_QUORUM
-			h.applyReadRefusals(b, r, true)
+			h.applyReadRefusals(b, r, false)
 		}
 	}
 }
@@ -199,6 +199,7 @@ func (h *Host) handleReadDecision(b *batch, r *request, decision *wire.Decision)
 		h.rejectDecision(r, quorum.MemberSet(decision.Members)&^counted)
 		return
 	}
+	hadProgress := b.hasProgress
 	h.adoptEpoch(epoch)
 	h.recordDecision(b, r, slot)
 	if o := b.operations[slot]; o != nil && b.probe != nil {
@@ -206,8 +207,8 @@ func (h *Host) handleReadDecision(b *batch, r *request, decision *wire.Decision)
 	} else if o != nil {
 		h.completeRead(o.read, decision, epoch)
 	}
-	if r.refusals != nil && r.decided.has(slot) && int(decision.Index) == 0 { // Skips count only beside progress.
-		h.applyReadRefusals(b, r, r.isEnded)
+	if !hadProgress { // Skips count only beside progress.
+		h.applyReadRefusals(b, r, false)
 	}
 }
 

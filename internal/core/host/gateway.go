@@ -24,7 +24,7 @@ const (
 	// failed if it has not within standbyDialTimeout.
 	parallelDialDelay  = 300 * time.Millisecond
 	standbyDialTimeout = 1500 * time.Millisecond
-	// A gateway is avoided for minFailurePenalty after a failure, or minLoserPenalty after it has lost to the standby.
+	// A gateway is avoided for minFailurePenalty after its connection has ended, or minLoserPenalty after the host has ended it.
 	// That doubles up to maxPenaltyFactor times as long, until the gateway has not failed for that time.
 	minFailurePenalty = time.Second
 	minLoserPenalty   = 10 * time.Second
@@ -280,7 +280,7 @@ func (h *Host) replaceStandbyIfDue(isNeeded bool) {
 	if standby.hasFailed {
 		if h.isDue(g.rotationTime.Add(g.rotationDelay)) {
 			g.rotationTime, g.rotationDelay = h.now, min(max(minRotationDelay, 2*g.rotationDelay), maxRotationDelay)
-			h.abandonConnection(standby, errStandbyFailed, minFailurePenalty)
+			h.abandonConnection(standby, errStandbyFailed, minLoserPenalty)
 		}
 		return
 	}
@@ -381,7 +381,7 @@ func (h *Host) swapGateways() {
 		g.current.hintingMembers, g.current.withheldMembers = 0, 0
 	}
 	for _, current := range h.lanes {
-		current.minDuration = 0
+		current.duration, current.minDuration = 0, 0
 	}
 	for _, b := range h.batches {
 		b.endRace()

@@ -75,6 +75,8 @@ type lane struct {
 	// batchCount covers the batches in the window. repetition is the one that was filled from failed, or nil.
 	batchCount int
 	repetition *batch
+	// isDraining lasts from a repetition that has succeeded until the next, which is then free, or until a failure.
+	isDraining bool
 	// copied is the batch whose copy is being judged, or nil. One copy decides for all.
 	copied *batch
 	// refused is the one batch that waits outside the window for a copy, or nil.
@@ -158,8 +160,8 @@ func (h *Host) hasRoom(current *lane) bool {
 
 // repeatFailed sends one batch of the lane's failed operations if the budget allows. Lanes take turns.
 func (h *Host) repeatFailed(current *lane) {
-	if h.takeRepetition(current.getPurpose(), repairPriority) {
-		current.load.repetitionTime = h.now
+	if current.isDraining || h.takeRepetition(current.getPurpose(), repairPriority) {
+		current.isDraining, current.load.repetitionTime = false, h.now
 		h.startBatch(current, &current.failed)
 		h.scheduleDeadline(h.now) // Another lane may wait too.
 	}

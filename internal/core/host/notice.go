@@ -188,7 +188,7 @@ func (h *Host) handleReadRefusals(b *batch, r *request, member int, message *wir
 	for index := 0; index < len(r.slots) && (message.Refusal != nil || r.isPrelude); index++ {
 		record(index, message.Refusal)
 	}
-	h.applyReadRefusals(b, r, r.isEnded)
+	h.applyReadRefusals(b, r, false)
 }
 
 // handleHints passes on each message with hints once. It also notes a member whose count shows that the current gateway

@@ -138,6 +138,9 @@ func (h *Host) judgeRace(b *batch) {
 	}
 	if g.sampleWinCount++; !b.race.isSample || g.sampleWinCount >= sampleWinCount || h.now.After(b.deadline) {
 		h.budget.refundRepetition()
+		for _, current := range h.lanes {
+			current.isDraining = !current.failed.IsEmpty()
+		}
 		h.abandonConnection(g.current, errOvertaken, minLoserPenalty)
 	}
 }

@@ -117,7 +117,7 @@ func (h *Host) recordReadRefusal(r *request, index, member int, reason wire.Refu
 }
 
 // applyReadRefusals fails the reads that enough members have refused for good, and queues the skipped ones again.
-// isOver is set once the host expects no further decision.
+// isOver is set once the host has given up the batch. A gateway's word to that effect fails no read.
 func (h *Host) applyReadRefusals(b *batch, r *request, isOver bool) {
 	if r.refusals == nil {
 		return
@@ -132,7 +132,7 @@ func (h *Host) applyReadRefusals(b *batch, r *request, isOver bool) {
 		count := func(reason wire.RefusalReason) int {
 			return bytes.Count(r.refusals[index*memberCount:][:memberCount], []byte{byte(reason)})
 		}
-		hasNoQuorum := func(reason wire.RefusalReason) bool {
+		hasNoQuorum := func(reason wire.RefusalReason, isOver bool) bool {
 			return count(reason) > spareCount || (isOver && count(reason) > 0)
 		}
 		switch {
@@ -144,10 +144,10 @@ func (h *Host) applyReadRefusals(b *batch, r *request, isOver bool) {
 			h.completeOperation(o, hostapi.ErrRateLimited)
 		// Correct members differ in their pins, so a repetition may never find a quorum.
 		case o.read.Message.Query.GetPoint().GetIsPinned() &&
-			hasNoQuorum(wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE):
+			hasNoQuorum(wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE, isOver):
 			h.completeOperation(o, hostapi.ErrPinUnavailable)
 		// The rest of an answer that was full is no repetition, because each such request completes a read.
-		case b.hasProgress && b.probe == nil && hasNoQuorum(wire.RefusalReason_REFUSAL_REASON_SKIPPED):
+		case b.hasProgress && b.probe == nil && hasNoQuorum(wire.RefusalReason_REFUSAL_REASON_SKIPPED, r.isEnded):
 			o.moveToFront(o.getSessionFlow())
 			o.flow.MoveToFront() // The first that was skipped leads the next request, so no session starves.
 		}
