@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -178,7 +179,9 @@ func TestR5KeyThatChangesBetweenRepliesIsRead(t *testing.T) {
 		c.requireWritten(writer.Put(c.ctx, "org1/default/other", nil))
 	}
 	c.requireValue(reader, "value")
-	require.Equal(t, uint64(1), reader.GetClient().GetStatistics().SecondRoundCount)
+	if !buildinfo.UsesExchange { // Otherwise the gateway runs the rounds.
+		require.Equal(t, uint64(1), reader.GetClient().GetStatistics().SecondRoundCount)
+	}
 }
 
 func TestValueDoesNotRetainPaddedReply(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -18,6 +19,9 @@ func buildDataKeyHint(version uint64) *wire.ReplicaMessage {
 }
 
 func TestS5HintedKeyIsFetchedBesideTheRead(t *testing.T) {
+	if buildinfo.UsesExchange {
+		t.Skip("members send no data key hints beside independent requests")
+	}
 	c := startCluster(t)
 	owner, reader := c.openOperator(0), c.openOperator(0)
 	c.requirePut(owner, "earlier")
@@ -50,6 +54,9 @@ func TestS5HintedKeyIsFetchedBesideTheRead(t *testing.T) {
 }
 
 func TestS5FalseHintsFailNoReadAndAreThenIgnored(t *testing.T) {
+	if buildinfo.UsesExchange {
+		t.Skip("members send no data key hints beside independent requests")
+	}
 	c := startCluster(t)
 	reader := c.openOperator(0)
 	c.requirePut(reader, "value")

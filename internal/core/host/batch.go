@@ -203,7 +203,7 @@ func (h *Host) advanceSentBatch(b *batch) {
 	case b.original.isPrelude && h.hasQuorum(h.channels.authenticated&b.original.members):
 		h.sendOriginal(b)
 		return
-	case b.control == nil && h.isDue(b.expiryTime):
+	case b.control == nil && h.isDue(b.expiryTime) && !b.race.isUndecided:
 		h.expireBatch(b)
 		return
 	}

@@ -60,7 +60,7 @@ func (h *Host) takeBindingCheck(member int) bool {
 func (h *Host) handleBindings(member int, set *wire.BindingSet) {
 	state := &h.channels.members[member]
 	c := state.channel
-	if uint16(set.Version) == c.bindingVersion {
+	if c.bindingVersion != 0 && int16(uint16(set.Version)-c.bindingVersion) <= 0 { // A gateway may replay an earlier set.
 		return
 	}
 	var keys [wire.RetainedBindingCount]boundKey

@@ -244,6 +244,10 @@ func (h *Host) handleCallNotice(b *batch, r *request, member int, message *wire.
 			h.scheduleRepair(member)
 		}
 	}
+	if b.control.WatchCheck != nil && reportsLostState(message) {
+		h.forgetSessions(member)
+		h.scheduleRepair(member)
+	}
 	call := b.findCall(member)
 	if call == nil {
 		return

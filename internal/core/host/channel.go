@@ -56,9 +56,6 @@ func (m *numberMark) advance(number uint64) bool {
 	return isAbove
 }
 
-// admit is advance, but also reports a number that equals the mark.
-func (m *numberMark) admit(number uint64) bool { return m.advance(number) || m[number%2] == number }
-
 // memberChannel is the key that the host shares with a member, and what is valid only under that key.
 type memberChannel struct {
 	id       uint64
@@ -70,8 +67,8 @@ type memberChannel struct {
 	boundKeys      [wire.RetainedBindingCount]boundKey
 	// statement is the latest member list to which the member has sent the steps (R7).
 	statement quorum.MemberListStatement
-	// firstNumbers precedes the channel's requests. The others tell a replayed notice from the latest.
-	firstNumbers, noticeNumbers, bindingNumbers numberMark
+	// firstNumbers precedes the channel's requests. noticeNumbers tells a replayed notice from the latest.
+	firstNumbers, noticeNumbers numberMark
 	// hintCount is the highest that has come through a current gateway.
 	hintCount  uint64
 	hintWindow *exchange.ReplayWindows

@@ -216,7 +216,7 @@ func TestF2OverloadCausesFewMessagesAndEndsWithItsCause(t *testing.T) {
 
 		f.refuseRequests(0)
 		f.requests = nil
-		require.Less(t, f.requireSuccess(f.startGets(getInterval, 2*time.Second)...), 41*ms)
+		require.Less(t, f.requireSuccess(f.startGets(getInterval, 3*time.Second)...), 41*ms)
 		for _, get := range gets {
 			require.True(t, get.isDone)
 		}

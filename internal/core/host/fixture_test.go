@@ -69,9 +69,10 @@ type event struct {
 
 type member struct {
 	channels map[uint64]*replicatest.Translator
-	// latest and connection are the last channel.
+	// These are the last channel.
 	latest     *replicatest.Translator
 	connection *replicatest.Connection
+	exporter   []byte
 	// pauseEndTime is when the member's process continues.
 	pauseEndTime   time.Time
 	editNotice     func(*wire.MemberMessage)
@@ -112,11 +113,17 @@ type sink struct {
 	getDelay func() time.Duration
 	deliver  func(message []byte)
 	isClosed bool
+	// intercept, if set, takes each message at once in place of deliver.
+	intercept func(message []byte)
 	// lastTime keeps the messages in order.
 	lastTime time.Time
 }
 
 func (s *sink) Send(message []byte) {
+	if s.intercept != nil {
+		s.intercept(message)
+		return
+	}
 	message = bytes.Clone(message)
 	delay := max(s.getDelay(), s.lastTime.Sub(s.f.now))
 	if s.lastTime = s.f.now.Add(delay); !s.isClosed {
@@ -394,6 +401,7 @@ func (f *fixture) acceptHandshake(index int, link *replicatest.Link, payload []b
 		return
 	}
 	m.handshakeCount++
+	m.exporter = part.Data
 	m.latest = replicatest.NewTranslator(index, part.Data)
 	m.connection = f.Replicas[index].Accept(part.Data, m.latest.HandleReply)
 	m.latest.HandleRequest = m.connection.HandleMessage

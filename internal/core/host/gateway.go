@@ -23,9 +23,9 @@ const (
 	// A second gateway is dialed if the first has not connected within parallelDialDelay. A standby that is needed has
 	// failed if it has not within standbyDialTimeout.
 	parallelDialDelay  = 300 * time.Millisecond
-	standbyDialTimeout = 1500 * time.Millisecond
-	// A gateway is avoided for minFailurePenalty after its connection has ended, or minLoserPenalty after the host has ended it.
-	// That doubles up to maxPenaltyFactor times as long, until the gateway has not failed for that time.
+	standbyDialTimeout = time.Second
+	// A gateway is avoided for minFailurePenalty after its connection has ended, or minLoserPenalty after the host has
+	// ended it. That doubles up to maxPenaltyFactor times as long, until the gateway has not failed for that time.
 	minFailurePenalty = time.Second
 	minLoserPenalty   = 10 * time.Second
 	maxPenaltyFactor  = 64
@@ -308,6 +308,7 @@ func (h *Host) dialGateway(candidate *gateway, level priority) *Connection {
 	candidate.dialTime = h.now
 	h.counters.DialCount++
 	h.config.Driver.DialGateway(connection)
+	h.scheduleDeadline(h.now.Add(standbyDialTimeout))
 	return connection
 }
 

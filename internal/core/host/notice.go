@@ -38,7 +38,7 @@ func (h *Host) handleNotice(connection *Connection, notice *wire.Notice) {
 		return
 	}
 	isLatest := notice.Number != 0 && c.noticeNumbers.advance(notice.Number)
-	if message.Bindings != nil && notice.Number != 0 && c.bindingNumbers.admit(notice.Number) {
+	if message.Bindings != nil {
 		h.handleBindings(member, message.Bindings)
 	}
 	if c.isBound(h.now) {
@@ -149,8 +149,10 @@ func (h *Host) explainRefusal(
 			return result.Refusal
 		}
 	}
-	if isLapse && session.credential.open.Has(member) {
+	if isLapse {
 		session.credential.open.Remove(member)
+	}
+	if isLapse && !h.isLikelyRefused(session) {
 		h.scheduleRepair(member)
 	}
 	return refusal

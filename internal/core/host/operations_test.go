@@ -90,7 +90,8 @@ func refuseReads(reason wire.RefusalReason) replicatest.Script {
 	}
 }
 
-func (f *fixture) startCalls(session *host.Session, control *wire.RequestControl, members ...int) (owners []*operation) {
+func (f *fixture) startCalls(session *host.Session, control *wire.RequestControl, members ...int) []*operation {
+	var owners []*operation
 	defer f.applyEffects()
 	var calls []*host.Call
 	for _, member := range members {

@@ -63,7 +63,7 @@ func (h *Host) sendSampleIfDue(b *batch) {
 	}
 	g.unsampledCount++
 	isDue := g.unsampledCount >= sampleInterval || g.sampleWinCount > 0 || (h.prefersStandby() && !g.standby.wasSampled)
-	if isDue && h.takeRepetition(forRequests, repairPriority) {
+	if isDue && b.lane.failed.IsEmpty() && h.takeRepetition(forRequests, repairPriority) {
 		g.unsampledCount, g.standby.wasSampled = 0, true
 		h.sendCopy(b, true)
 	}

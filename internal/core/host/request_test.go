@@ -17,7 +17,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func hasReads(sent sentRequest) bool  { return len(sent.content.Reads) > 0 }
 func hasWrite(sent sentRequest) bool  { return len(sent.content.Write) > 0 }
 func hasProofs(sent sentRequest) bool { return len(sent.control.Sessions) > 0 }
 
