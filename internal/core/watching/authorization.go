@@ -84,6 +84,7 @@ func (s *Subscriber) authorizeSubscription(index uint32, hints *wire.Hints, now 
 	if s.authorizingIndex != index {
 		return workCount
 	}
+	s.authorizingIndex = 0
 	t.setRecent(index, true)
 	switch entry.isAuthorized = false; {
 	case now.After(reader.NotAfter):
