@@ -59,8 +59,6 @@ type writeOutcomes struct {
 
 // openClientPath requires the node.
 func (r *replica) openClientPath() error {
-	r.outcomes = make(chan writeOutcomes, maxOutcomeBatches)
-	r.watches = watching.NewTracker(r.node, r.hasPendingHints.signal)
 	if buildinfo.UsesExchange {
 		return r.openResponder()
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/service"
@@ -143,6 +144,10 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func startFixture(t testing.TB, fileLimit int) *fixture {
+	return startFixtureWith(t, fileLimit, (*replica).openClientPath)
+}
+
+func startFixtureWith(t testing.TB, fileLimit int, openPath func(*replica) error) *fixture {
 	f := &fixture{t: t}
 	f.cluster = pkitest.NewCluster(pkitest.Options{Time: time.Now(), EditMember: func(_ int, member *wire.Member) {
 		f.peerListeners = append(f.peerListeners, listenOnLoopback(t))
@@ -157,7 +162,7 @@ func startFixture(t testing.TB, fileLimit int) *fixture {
 	resumptionKey, keyErr := channel.DeriveResumptionKey(f.genesis.ClusterID, f.cluster.Companies[0].GenerateKey())
 	require.NoError(t, keyErr)
 	f.resumptionKey, f.fileLimit = resumptionKey, fileLimit
-	require.NoError(t, f.openClientPath())
+	require.NoError(t, openPath(f.replica))
 	clientListener := listenOnLoopback(t)
 	f.clientAddress = clientListener.Addr().String()
 
@@ -223,6 +228,9 @@ type testClient struct {
 
 // dialClient opens a channel through the replica's embedded gateway.
 func (f *fixture) dialClient() *testClient {
+	if buildinfo.UsesExchange {
+		f.t.Skip("the test speaks the protocol of streams")
+	}
 	conn, err := channeltest.Dial(context.Background(), f.clientAddress, f.genesis.Epoch.MemberList, 0)
 	require.NoError(f.t, err)
 	f.t.Cleanup(conn.Close)

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/terminator"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -38,7 +39,7 @@ type frontendDriver struct {
 
 func (r *replica) openFrontend() {
 	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0)-1)) // Consensus always finds a free processor.
-	r.workers = newWorkerPool(workerCount)
+	r.workers, r.watches = newWorkerPool(workerCount), watching.NewTracker(r.node, r.hasPendingHints.signal)
 	d := &frontendDriver{pathDriver: pathDriver{r, r.workers}}
 	d.Server = frontend.NewServer(frontend.Config{
 		RequestVerifier: r.verifier, ObserveFrame: r.observeFrame,

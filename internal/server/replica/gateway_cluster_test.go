@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/replica"
 )
@@ -46,10 +47,12 @@ func TestG3ChannelsOutlastTheirGateway(t *testing.T) {
 	require.NoError(t, c.replicas[3].stop())
 	c.requireRoundTrip("through another gateway")
 	require.Equal(t, handshakeCount, c.session.GetClient().GetStatistics().HandshakeCount)
-	require.GreaterOrEqual(t, c.sumCounter("channel.attachments"), uint64(memberCount-1))
+	if !buildinfo.UsesExchange { // Its channels belong to no route.
+		require.GreaterOrEqual(t, c.sumCounter("channel.attachments"), uint64(memberCount-1))
+	}
 
 	c.startReplica(3, replica.NewDependencies())
 	require.NoError(t, c.replicas[2].stop())
 	c.requireRoundTrip("with the restarted member")
-	require.Zero(t, c.sumCounter("rejected.G3"))
+	require.Zero(t, c.sumCounter("rejected.G3")+c.sumCounter("rejected.Q1"))
 }

@@ -108,6 +108,7 @@ func newReplica(genesis *membership.Genesis, members *membership.MemberList, sel
 		keyRequests:        newWorkQueue[node.KeyRequest](),
 		interimKeyRequests: newWorkQueue[node.InterimKeyRequest](),
 		keyErasures:        newWorkQueue[[]byte](),
+		outcomes:           make(chan writeOutcomes, maxOutcomeBatches),
 		hasPendingHints:    newWakeup(),
 		mustRenew:          newWakeup(),
 		fileLimit:          transport.GetFileLimit(),

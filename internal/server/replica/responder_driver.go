@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/responder"
 	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/network/eventloop"
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
@@ -45,7 +46,7 @@ func (r *replica) openResponder() error {
 	loopCount := min(max(1, getCoreCount()/coresPerLoop), maxLoopCount)
 	// Consensus always finds a free processor.
 	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0)-1-loopCount))
-	r.workers = newWorkerPool(workerCount)
+	r.workers, r.watches = newWorkerPool(workerCount), watching.NewTracker(r.node, r.hasPendingHints.signal)
 	d, now := &responderDriver{pathDriver: pathDriver{r, r.workers}}, time.Now()
 	r.path, r.counters = d, &service.Counters{}
 	d.Server = responder.NewServer(responder.Config{

@@ -225,7 +225,7 @@ func requireReadRecords(t *testing.T, cluster *Cluster, granteeID string) {
 		replicas := map[string]bool{}
 		for _, read := range listReads(member) {
 			require.Equal(t, client.AuditRead{
-				Replica: read.Replica, Time: read.Time, Count: max(read.Count, 1),
+				Replica: read.Replica, Time: read.Time, Count: max(read.Count, 1), ID: read.ID,
 				Action: "get", Reader: granteeID, Target: "org1/default/a&b",
 			}, read)
 			replicas[read.Replica] = true

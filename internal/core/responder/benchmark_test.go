@@ -1,0 +1,113 @@
+package responder
+
+import (
+	"fmt"
+	"reflect"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
+	"github.com/rivenmoor/heptad/internal/core/service/servicetest"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+const rowsPerTurn = 64
+
+// discardingDriver keeps no audit record.
+type discardingDriver struct{ Driver }
+
+func (discardingDriver) RecordReads(*audit.ReadBuffer) {}
+
+// startGetLoad returns a function that prepares one message of gets from hostCount hosts in turn, of which every
+// seventh
+// asks for the result.
+func startGetLoad(t testing.TB, hostCount int) (f *fixture, buildMessage func() []byte) {
+	f = newFixture(t, func(config *Config) { config.Driver = discardingDriver{config.Driver} })
+	key, hosts := f.EnrollReader("app"), make([]*testHost, hostCount)
+	f.applyOperation(servicetest.BuildPut(make([]byte, 256)))
+	for index := range hosts {
+		hosts[index] = f.link.connectHost(key)
+	}
+	f.server.rates.Companies[0].Workloads.SetRate(1 << 30)
+	f.link.isDiscarding = true
+	return f, func() (message []byte) {
+		for range rowsPerTurn {
+			request := hosts[int(f.lastNumber)%hostCount].buildGet().sealRow()
+			request.row.IncludesResults, request.row.AcceptsUpdates = f.lastNumber%7 == 0, true
+			message = exchange.AppendItem(message, exchange.KindRequestRow, request.row)
+		}
+		return message
+	}
+}
+
+func (f *fixture) runTurn(message []byte) {
+	if err := f.link.HandleMessage(message, f.Now); err != nil {
+		f.t.Fatal(err)
+	}
+	f.loop.EndTurn(f.Now)
+}
+
+// BenchmarkGetRow measures one row with one get, from its arrival to the link's message.
+func BenchmarkGetRow(b *testing.B) {
+	f, buildMessage := startGetLoad(b, 10_000)
+	messages := make([][]byte, b.N/rowsPerTurn+1)
+	for index := range messages {
+		messages[index] = buildMessage()
+	}
+	b.ReportAllocs()
+	b.ResetTimer()
+	for _, message := range messages {
+		f.runTurn(message)
+	}
+	require.EqualValues(b, len(messages)*rowsPerTurn, f.counters.ReadCount.Load())
+}
+
+func TestGetRowAllocatesNothingBesidesItsEvaluation(t *testing.T) {
+	const turnCount = 20
+	f, buildMessage := startGetLoad(t, 8)
+	var messages [][]byte
+	for range turnCount + 1 {
+		messages = append(messages, buildMessage())
+	}
+	allocationCount := testing.AllocsPerRun(turnCount, func() {
+		f.runTurn(messages[0])
+		messages = messages[1:]
+	})
+	require.EqualValues(t, (turnCount+1)*rowsPerTurn, f.counters.ReadCount.Load())
+	require.Less(t, allocationCount, float64(rowsPerTurn/4), "per turn of %d rows", rowsPerTurn)
+}
+
+func getHeapBytes() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// It omits each session's evaluation.Reader, which holds the identity.
+func TestChannelWithTwentySessionsIsSmall(t *testing.T) {
+	const channelCount, sessionCount = 300, 20
+	f := newFixture(t)
+	var proofs []*wire.SessionProof
+	for first := f.link.connectStranger(); len(proofs) < sessionCount; {
+		proofs = append(proofs, first.buildProof(uint32(len(proofs)+1), f.IssueWorkload(0, fmt.Sprint("app", len(proofs)))))
+	}
+	for range channelCount {
+		f.link.connectStranger().sendProofs(proofs...)
+	}
+	require.EqualValues(t, channelCount*sessionCount, f.counters.SessionCount.Load())
+	f.handshakes = nil
+	byteCount := getHeapBytes()
+	for _, c := range f.server.ListChannels() {
+		c.close()
+	}
+	byteCount = (byteCount - getHeapBytes()) / channelCount
+	readerBytes := sessionCount * int(reflect.TypeFor[evaluation.Reader]().Size())
+	t.Logf("%d bytes per channel, of which %d are readers", byteCount, readerBytes)
+	require.Less(t, byteCount-readerBytes, 4<<10)
+	require.Empty(t, f.server.ListChannels())
+}
