@@ -40,3 +40,16 @@ Requests per event, for a host with 100 watches of values. "After" is asserted b
 `BenchmarkCheck` took 4 µs for 100 idle watches and 6 µs for 10,000, on a busy machine.
 
 **Wrong guess.** The first version of the cost test passed on the old code, with 2,085 reads. It made all watches before it read any, so the first hints had arrived before the first reads.
+
+**A small fleet,** once each: 300 hosts start 30,000 watches beside 20 op/s, with four replicas. All processes shared three cores of an overloaded machine, so only the large differences count.
+"After" also has independent requests, whose own gain is not separated. Neither run had a violation.
+
+| | Before, with streams | After |
+|---|---|---|
+| Start, 12 s: cores of all replicas, and of all hosts | 0.94 and 0.69 | 0.58 and 0.27 |
+| The same without watches | 0.41 and 0.17 | 0.39 and 0.13 |
+| Start: packets a second | 19,200 | 5,000 |
+| Start: late reads, of 203 | 87 | 24 |
+| Afterwards: cores of all replicas, and of all hosts | 0.51 and 0.24 | 0.39 and 0.12 |
+
+The targets of 10,000 hosts in 250 ms and of 1,000,000 watches in 20 s were not measured. A start still made other requests late here, on saturated cores.
