@@ -189,6 +189,9 @@ func (s *Session) GrantWithTimeout(
 	if err != nil {
 		return WriteResult{}, err
 	}
+	if err := s.checkListSupport(ctx, operations, batchTimeout); err != nil {
+		return WriteResult{}, err
+	}
 	if operation.IsCompanyScope(scope) {
 		ctx, cancel := applyOptionalTimeout(ctx, batchTimeout)
 		defer cancel()

@@ -3,14 +3,34 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+// checkListSupport returns ErrInvalid if one of grants has the permission list, and the cluster would refuse that.
+func (s *Session) checkListSupport(ctx context.Context, grants []*wire.Operation, batchTimeout time.Duration) error {
+	if !slices.ContainsFunc(grants, func(grant *wire.Operation) bool {
+		return Permission(grant.GetSetGrant().GetGrant().GetPermissions())&PermissionList != 0
+	}) {
+		return nil
+	}
+	return s.newGapFinder(batchTimeout).runBatch(ctx, func(ctx context.Context) error {
+		answer, err := s.readMembership(ctx)
+		revision := rules.SelectRevision(answer.Result.GetMembership().GetProtocolVersion())
+		if err == nil && !revision.Has(rules.ProtocolVersion3) {
+			return fmt.Errorf("%w: the permission list needs protocol version 3, which `heptad proposal protocol 3` selects",
+				ErrInvalid)
+		}
+		return err
+	})
+}
 
 // checkInnerGrant changes nothing, and returns the error that grants would meet after prepareScopes has created scope,
 // a prefix or key, and saved its values again.

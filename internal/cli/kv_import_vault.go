@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"os"
@@ -68,6 +69,9 @@ another history is skipped, and the exit status is then 1. --timeout applies to 
 		}
 		if err := source.DetectVersion(command.Context()); err != nil {
 			return explainVaultError(err)
+		}
+		if options.showsProgress {
+			fmt.Fprintln(command.ErrOrStderr(), "Listing the keys in Vault")
 		}
 		names, err := source.ListNames(command.Context())
 		if err != nil {

@@ -72,7 +72,8 @@ func (i *Importer) createBatch(
 	ctx context.Context, source *VaultSource, names []string, copyKey copyFunction,
 ) (remainingNames []string, _ error) {
 	keys := make([]*keyImport, len(names))
-	err := RunConcurrently(ctx, VaultConcurrency/newKeyConcurrency, len(names), func(ctx context.Context, index int) error {
+	const concurrency = VaultConcurrency / newKeyConcurrency
+	err := RunConcurrently(ctx, concurrency, len(names), func(ctx context.Context, index int) error {
 		key := i.newKeyImport(source, names[index])
 		key.isBatched = true
 		err := copyKey(key, ctx)

@@ -64,3 +64,13 @@ func (f *fixture) testListShowsPathsToGrants(t *testing.T) {
 	f.requireStatus(t, 0, "namespace", "grant", namespace+"/ci/", "org4")
 	endtoend.RequireValue(t, f.OpenSession(3), namespace+"/ci/key", []byte("value"))
 }
+
+func TestListGrantNamesItsProtocolVersion(t *testing.T) {
+	f := &fixture{Cluster: endtoend.StartCluster(t, endtoend.Options{HasBaseRules: true})}
+	const expected = "the permission list needs protocol version 3"
+	require.Contains(t, f.requireStatus(t, 2, "namespace", "grant", "org1/default", "org2", "--permission", "list"),
+		expected)
+	file := "namespaces = ['org1/new']\n[[grant]]\nscope = 'org1/new'\ngrantee = 'org2'\npermission = 'list-put'\n"
+	require.Contains(t, f.requireStatus(t, 2, "access", "apply", writeFile(t, file)), expected)
+	f.requireStatus(t, 3, "namespace", "show", "org1/new")
+}
