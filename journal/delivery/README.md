@@ -56,3 +56,4 @@
 | [1810-size-of-a-volume](1810-size-of-a-volume.md) | A volume's size took quadratic time |
 | [1826-timers-by-company](1826-timers-by-company.md) | One company's expiries delayed every company's in the change log (`soak-5`) |
 | [2250-imported-numbers-after-a-grant](2250-imported-numbers-after-a-grant.md) | A grant shifted the version numbers of imported keys |
+| [2251-translation-of-vault-policies](2251-translation-of-vault-policies.md) | Translating Vault's policies without widening access |
