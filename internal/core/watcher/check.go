@@ -44,9 +44,11 @@ type checkState struct {
 	sharedSequence uint64
 	detached       watchList
 
-	isOpen     bool
-	lastNumber uint64
-	timeout    time.Duration
+	isOpen bool
+	// wasInconclusive reports that too few members had the subscriptions at the last check that a quorum answered.
+	wasInconclusive bool
+	lastNumber      uint64
+	timeout         time.Duration
 	// nextTime is zero while there is no subscription, and repetitionTime unless the last check was inconclusive.
 	nextTime, repetitionTime time.Time
 	// answerTime is when q members last answered a check.
@@ -163,11 +165,12 @@ func (s *Set) EndCheck(check *Check) {
 	switch {
 	case isConclusive:
 		s.applyCheck(check, sequence)
-	case check.isRepetition: // Too few members have the subscriptions.
+	case checks.wasInconclusive || check.isRepetition: // A further repetition would only delay the watches.
 		s.gaps.waiting = slices.Clone(s.all.items)
 	default:
 		s.scheduleRepetition()
 	}
+	checks.wasInconclusive = !isConclusive
 }
 
 func (s *Set) scheduleRepetition() {

@@ -30,6 +30,10 @@ func TestR6DroppedSubscriptionHidesNoChange(t *testing.T) {
 	f.runFor(f.deadline.Sub(f.now) + maxRepetitionDelay)
 	require.Equal(t, []string{buildKey(7)}, f.takeValues(watches))
 	require.Equal(t, messageCounts{requests: 3, gets: 1, watchReads: 100, checks: 2}, f.counts)
+	f.executeBlock(buildKey(7))
+	f.runFor(f.deadline.Sub(f.now))
+	require.Equal(t, []string{buildKey(7)}, f.takeValues(watches))
+	require.Equal(t, 3, f.counts.checks, "the next period needs no repetition")
 }
 
 // Two Byzantine members and two that lag state no change, and one is down.
