@@ -53,3 +53,7 @@ Requests per event, for a host with 100 watches of values. "After" is asserted b
 | Afterwards: cores of all replicas, and of all hosts | 0.51 and 0.24 | 0.39 and 0.12 |
 
 The targets of 10,000 hosts in 250 ms and of 1,000,000 watches in 20 s were not measured. A start still made other requests late here, on saturated cores.
+
+**A stalled read.** With independent requests, `TestR6RandomFalseHintsDelayNoChangeBeyondBound` exceeded its bound in 6 of 120 runs. I first blamed the repeated check, and removed the repetition after an inconclusive period, which did not help.
+A trace showed the cause. Such a host does not see a member drop its channel, so that member's false hint added up with later ones, and a read waited 5 s for a block that did not exist.
+The host now abandons that read when a gap's read finds an earlier block to be the latest.

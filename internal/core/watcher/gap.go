@@ -76,6 +76,7 @@ func (s *Set) handleGapRead(read *Read) {
 
 func (s *Set) closeGaps(sequence uint64) {
 	s.recordLatestSequence(sequence)
+	s.abandonFutureReads(sequence)
 	if s.outageErr = nil; s.now.Sub(s.checks.answerTime) >= maxUncheckedTime {
 		s.reportOutage(errUnchecked)
 	}

@@ -25,8 +25,10 @@ type readState struct {
 	pacer          quorum.Pacer
 	intervalFactor float64
 	// hasBacklog reports that a read of changes has ended early, so the next one must not wait.
-	hasBacklog                   bool
-	isStarting, isReadingChanges bool
+	hasBacklog bool
+	isStarting bool
+	// changeRequest is the one open request that reads changes, or nil.
+	changeRequest *Request
 }
 
 // needsChangeRead is true for a watch of a value only after a gap.
@@ -69,7 +71,7 @@ func (s *Set) endRead(watch *Watch) {
 // startDueReads reads all that is hinted in one request (H1). A rare change of a value does not wait for the pacer.
 func (s *Set) startDueReads() {
 	reads, request := &s.reads, &Request{}
-	hasChanges := len(reads.changed) > 0 && !reads.isReadingChanges
+	hasChanges := len(reads.changed) > 0 && reads.changeRequest == nil
 	isPaced := len(reads.busy) > 0 || (hasChanges && !reads.hasBacklog)
 	isAllowed := isPaced && s.isDue(s.now.Add(reads.pacer.GetDelay(s.now)))
 	if isAllowed {
@@ -84,7 +86,8 @@ func (s *Set) startDueReads() {
 		request = &Request{}
 		reads.ready = s.addValueReads(request, reads.ready)
 	}
-	if len(reads.busy) > 0 || (len(reads.changed) > 0 && !reads.isReadingChanges) { // The calls above may queue watches.
+	// The calls above may have queued watches.
+	if len(reads.busy) > 0 || (len(reads.changed) > 0 && reads.changeRequest == nil) {
 		s.isDue(s.now.Add(max(1, reads.pacer.GetDelay(s.now))))
 	}
 }
@@ -117,8 +120,28 @@ func (s *Set) addChangeReads(request *Request) {
 		watch.phase, read.ThroughSequence = readOpen, max(read.ThroughSequence, s.getTarget(watch))
 		read.Watches, read.Cursors = append(read.Watches, watch), append(read.Cursors, watch.cursor)
 	}
-	request.readsChanges = len(reads) > 0
-	s.reads.isReadingChanges = request.readsChanges
+	if len(reads) > 0 {
+		s.reads.changeRequest, request.checkNumber = request, s.checks.lastNumber
+	}
+}
+
+// abandonFutureReads ignores the open reads of changes if they wait for a block after latestSequence, which forgotten
+// hints have named. Byzantine members of different times (K6) would otherwise delay every watch by ReadTimeout.
+func (s *Set) abandonFutureReads(latestSequence uint64) {
+	request := s.reads.changeRequest
+	isFuture := func(read *Read) bool { return read.Query == nil && read.ThroughSequence > latestSequence }
+	if request == nil || request.checkNumber == s.checks.lastNumber || !slices.ContainsFunc(request.Reads, isFuture) {
+		return
+	}
+	s.reads.changeRequest = nil
+	for _, read := range request.Reads {
+		if read.Query == nil {
+			read.handle = func(*Set, *Read) {}
+			for _, watch := range read.Watches {
+				s.endRead(watch)
+			}
+		}
+	}
 }
 
 func (s *Set) handleChanges(read *Read) {

@@ -10,7 +10,9 @@ type Request struct {
 	Subscriptions []Subscription
 	Reads         []*Read
 
-	isStart, readsChanges bool
+	isStart bool
+	// checkNumber is that of the last check before a read of changes.
+	checkNumber uint64
 }
 
 // Subscription asks every member for hints until the watch is in Effects.Unsubscribed.
@@ -85,5 +87,7 @@ func (s *Set) HandleResults(request *Request) {
 		read.handle(s, read)
 	}
 	s.reads.isStarting = s.reads.isStarting && !request.isStart
-	s.reads.isReadingChanges = s.reads.isReadingChanges && !request.readsChanges
+	if s.reads.changeRequest == request {
+		s.reads.changeRequest = nil
+	}
 }

@@ -106,6 +106,21 @@ func TestR6FalseHintsDoNotStopAValueForGood(t *testing.T) {
 	require.Equal(t, 2, f.counts.gets)
 }
 
+func TestR6ReadOfAFalselyHintedBlockDelaysNoChangeBeyondTheNextCheck(t *testing.T) {
+	f := newFixture(t, 1)
+	watch := f.addChangeWatch(buildKey(0))
+	f.runFor(controlDelay)
+	f.holdsRequests = true
+	f.sendHints(threeMembers, 1<<60, watch)
+	f.holdsRequests = false
+	f.executeBlock(buildKey(0))
+	f.runFor(CheckInterval)
+	require.Equal(t, 1, watch.changeCount)
+	f.releaseRequests()
+	require.Equal(t, 1, watch.changeCount)
+	require.NoError(t, f.set.TakeError(watch))
+}
+
 func TestP2WaitGetsNoResultOfAnEarlierRead(t *testing.T) {
 	f, watches := startIdleHost(t, 1)
 	f.executeBlock(buildKey(0))
