@@ -37,6 +37,18 @@ func findBytesField(encoded []byte, number protowire.Number) (content []byte, is
 	return nil, false
 }
 
+// PeekRead returns the session and the encoded query of a Read in the usual encoding. For other bytes, its results are
+// arbitrary.
+func PeekRead(encoded []byte) (session uint32, query []byte) {
+	const sessionTag, queryField = 1<<3 | byte(protowire.VarintType), 2
+	if len(encoded) > 0 && encoded[0] == sessionTag {
+		number, _ := protowire.ConsumeVarint(encoded[1:])
+		session = uint32(number)
+	}
+	query, _ = findBytesField(encoded, queryField)
+	return session, query
+}
+
 // ReadDecoder reuses the parts of the frequent kinds of read.
 type ReadDecoder struct {
 	read       Read

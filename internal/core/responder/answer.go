@@ -24,7 +24,7 @@ func (s *Server) buildRefusal(cause error) *wire.Refusal {
 }
 
 func (r *request) dropStatements() {
-	r.epoch, r.sequence, r.statements, r.results = nil, 0, r.statements[:0], r.results[:0]
+	r.epoch, r.sequence, r.statements, r.results = nil, 0, reuseBuffer(r.statements), reuseBuffer(r.results)
 	r.reads.refusals, r.write.signature = nil, nil
 }
 
@@ -49,7 +49,7 @@ func (r *request) refuseOverload(cause error) {
 
 // isFromStranger reports that the request has no channel, or one that has had no session.
 func (r *request) isFromStranger() bool {
-	return r.account == r.getServer().companies[r.link.company].strangers
+	return r.channel == nil || r.account == r.getServer().companies[r.link.company].strangers
 }
 
 // rejectRow answers and ends a row that was not accepted.
@@ -83,9 +83,10 @@ func (l *Loop) sendAnswer(r *request) {
 	if r.updates.isStarted && len(r.results) > wire.MaxUpdateResultBytes {
 		r.results, r.row.IncludesResults = nil, false
 	}
-	if len(r.results) > exchange.MaxSmallItemBytes && r.link.outbox.Sink.GetQueuedBytes() > MaxUnreadBytes {
+	isLarge := len(r.results)+r.message.SizeVT() > exchange.MaxSmallItemBytes
+	if isLarge && r.link.outbox.Sink.GetQueuedBytes() > MaxUnreadBytes {
 		r.dropStatements()
-		r.rejection = wire.Rejection_REJECTION_OVERLOADED
+		r.message, r.rejection = nil, wire.Rejection_REJECTION_OVERLOADED
 	}
 	l.saveRecord(r)
 	account := r.channel.completeMessage(r, keys, l.uptime)

@@ -2,9 +2,12 @@ package responder
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,13 +25,24 @@ type discardingDriver struct{ Driver }
 
 func (discardingDriver) RecordReads(*audit.ReadBuffer) {}
 
-// startGetLoad returns a function that prepares one message of gets from hostCount hosts in turn, of which every
-// seventh
-// asks for the result.
-func startGetLoad(t testing.TB, hostCount int) (f *fixture, buildMessage func() []byte) {
+func buildKey(index int) string { return fmt.Sprint(servicetest.Key, index) }
+
+// startGetLoad returns a function that prepares one message of gets of random hosts and keys. Every seventh asks for
+// the result.
+func startGetLoad(t testing.TB, hostCount, keyCount int) (f *fixture, buildMessage func() []byte) {
 	f = newFixture(t, func(config *Config) { config.Driver = discardingDriver{config.Driver} })
 	key, hosts := f.EnrollReader("app"), make([]*testHost, hostCount)
-	f.applyOperation(servicetest.BuildPut(make([]byte, 256)))
+	var puts []*wire.Operation
+	for index := range keyCount {
+		puts = append(puts, servicetest.BuildPut(make([]byte, 256)))
+		puts[index].GetPut().Key = buildKey(index)
+	}
+	for chunk := range slices.Chunk(puts, 500) {
+		f.Now = f.Now.Add(10 * time.Millisecond)
+		f.ApplyOperation(chunk...)
+	}
+	f.advanceTime(0)
+	random := rand.New(rand.NewPCG(1, 1))
 	for index := range hosts {
 		hosts[index] = f.link.connectHost(key)
 	}
@@ -36,7 +50,8 @@ func startGetLoad(t testing.TB, hostCount int) (f *fixture, buildMessage func() 
 	f.link.isDiscarding = true
 	return f, func() (message []byte) {
 		for range rowsPerTurn {
-			request := hosts[int(f.lastNumber)%hostCount].buildGet().sealRow()
+			read := &wire.Read{Session: 1, Query: wire.NewGetQuery(buildKey(random.IntN(keyCount)), 0)}
+			request := hosts[random.IntN(hostCount)].buildRequest(classRead, read).sealRow()
 			request.row.IncludesResults, request.row.AcceptsUpdates = f.lastNumber%7 == 0, true
 			message = exchange.AppendItem(message, exchange.KindRequestRow, request.row)
 		}
@@ -53,7 +68,7 @@ func (f *fixture) runTurn(message []byte) {
 
 // BenchmarkGetRow measures one row with one get, from its arrival to the link's message.
 func BenchmarkGetRow(b *testing.B) {
-	f, buildMessage := startGetLoad(b, 10_000)
+	f, buildMessage := startGetLoad(b, 10_000, 100_000)
 	messages := make([][]byte, b.N/rowsPerTurn+1)
 	for index := range messages {
 		messages[index] = buildMessage()
@@ -68,7 +83,7 @@ func BenchmarkGetRow(b *testing.B) {
 
 func TestGetRowAllocatesNothingBesidesItsEvaluation(t *testing.T) {
 	const turnCount = 20
-	f, buildMessage := startGetLoad(t, 8)
+	f, buildMessage := startGetLoad(t, 8, 1)
 	var messages [][]byte
 	for range turnCount + 1 {
 		messages = append(messages, buildMessage())

@@ -60,7 +60,7 @@ type Channel struct {
 	memberListVersion uint64
 	nextStepTime      time.Duration
 	// route takes the notices without a request. routeNumbers has, for each replay window, the last request that has
-	// named it. Before the first, it is the route of the last request.
+	// named it. Before the first, and after the end of its link, the next request sets it.
 	route         route
 	routeNumbers  [2]uint64
 	replayWindows exchange.ReplayWindows
@@ -116,7 +116,7 @@ func (c *Channel) acceptRequest(
 	c.namedBindingVersion, c.memberListVersion = r.getCredential().GetBindingVersion(), content.MemberListVersion
 	if lastNumber := &c.routeNumbers[content.Number%2]; content.NamesHintRoute && content.Number > *lastNumber {
 		*lastNumber, c.route = content.Number, route{link: r.link, number: r.row.Route}
-	} else if c.routeNumbers == [2]uint64{} {
+	} else if c.routeNumbers == [2]uint64{} || c.route.link.isClosed.Load() {
 		c.route = route{link: r.link, number: r.row.Route}
 	}
 	if len(c.openProofs) > 0 {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -62,6 +63,7 @@ type Loop struct {
 	takenEvents  []event
 	freeRequests []*request
 	answer       wire.AnswerRow
+	plannedReads []evaluation.PlannedRead
 }
 
 // NewLoop returns a loop without links. wake makes the driver run a turn soon; any goroutine may call it, and it must
@@ -156,13 +158,6 @@ func (l *Loop) resumeHeldRequests() {
 
 // checkHeldRequestsSoon makes the next turn examine the held requests.
 func (l *Loop) checkHeldRequestsSoon() { l.readStateCount = l.server.readStateCount.Load() - 1 }
-
-// checkHeldRequestsAfter is checkHeldRequestsSoon if the block at sequence is executed, so that no change may follow.
-func (l *Loop) checkHeldRequestsAfter(sequence uint64) {
-	if sequence <= l.server.node.GetExecutedSequence() {
-		l.checkHeldRequestsSoon()
-	}
-}
 
 // newRequest copies payload.
 func (l *Loop) newRequest(link *Link, payload []byte, now time.Time) (r *request) {

@@ -4,7 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/rivenmoor/heptad/internal/core/accounting"
+	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -22,6 +25,8 @@ const (
 const (
 	// MaxRowWait is how long a new row may wait for its loop before it is rejected (F3).
 	MaxRowWait = 100 * time.Millisecond
+	// prefetchCount bounds the rows and the reads that are prefetched together.
+	prefetchCount = 32
 	// maxQueuedBytesPerCompany bounds the rows that wait in one loop.
 	maxQueuedBytesPerCompany = 32 << 20
 )
@@ -101,6 +106,7 @@ func (l *Loop) serveQueues() {
 		company := q.order[0]
 		queue, longestWait := &q.companies[company], time.Duration(0)
 		for queue.credit += companyQuantum; queue.credit > 0 && queue.requestCount > 0; {
+			l.prefetchRows(queue.lanes[laneNew].first)
 			r := queue.popRequest()
 			wait := r.endWait(l.now)
 			cost := l.serveRequest(r, wait)
@@ -114,6 +120,42 @@ func (l *Loop) serveQueues() {
 			queue.credit = min(queue.credit, 0)
 		}
 	}
+}
+
+// prefetchRows lets the cache misses of the small reads from first on overlap, unless it has covered first already.
+func (l *Loop) prefetchRows(first *request) {
+	if first == nil || first.isPrefetched || first.next == nil || l.now.Sub(first.queuedTime) >= MaxRowWait {
+		return
+	}
+	planned := l.plannedReads
+	for r, rowCount := first, 0; r != nil && max(rowCount, len(planned)) < prefetchCount; r, rowCount = r.next, rowCount+1 {
+		r.isPrefetched = true
+		if credential := r.getCredential(); credential != nil && r.readCount > 0 && !r.isBulk() {
+			if c := l.server.channels.findChannel(credential.GetChannelID()); c != nil {
+				planned = c.appendPlannedReads(planned, r)
+			}
+		}
+	}
+	l.evaluator.queries.Prefetch(planned)
+	clear(planned)
+	l.plannedReads = planned[:0]
+}
+
+// appendPlannedReads changes nothing in the channel, because the tag of r is not verified yet.
+func (c *Channel) appendPlannedReads(planned []evaluation.PlannedRead, r *request) []evaluation.PlannedRead {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for rest := r.content.Reads; len(rest) > 0 && len(planned) < prefetchCount; {
+		encoded, size := protowire.ConsumeBytes(rest)
+		session, query := wire.PeekRead(encoded)
+		if index, isOpen := c.sessions.findIndex(session); isOpen {
+			planned = append(planned, evaluation.PlannedRead{
+				Reader: c.sessions[index].reader, EncodedQuery: query, IncludesResult: r.row.IncludesResults,
+			})
+		}
+		rest = rest[size:]
+	}
+	return planned
 }
 
 // serveRequest returns the estimated cost.

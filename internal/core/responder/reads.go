@@ -72,6 +72,8 @@ type readProgress struct {
 	floor, sequence uint64
 	// No evaluation starts after deadline. holdDeadline is zero until the reads are held.
 	deadline, holdDeadline time.Duration
+	// readStateCount is that of the Server before the last attempt.
+	readStateCount uint64
 	// paidCount reads were charged to the host by an evaluation that had to start again.
 	paidCount int
 
@@ -106,11 +108,8 @@ func (l *Loop) startReads(r *request) {
 		l.sendAnswer(r)
 	case errors.Is(err, node.ErrReadHeld):
 		l.holdReads(r)
-	case r.holdMemoryOrRefuse():
-		l.evaluator.queries.EndBatch() // The statements so far can leave before this turn ends.
-		r.passReadsOn(err, l.now)
 	default:
-		l.sendAnswer(r)
+		r.passReadsOn(err, l.now)
 	}
 }
 
@@ -125,8 +124,8 @@ func (l *Loop) holdReads(r *request) {
 		r.refuse(errHeld)
 		l.sendAnswer(r)
 	case r.holdMemoryOrRefuse():
-		if r.stage == stageHold && !r.link.isBacklogged.Load() { // The state may have changed since the worker's attempt.
-			l.checkHeldRequestsAfter(r.reads.sequence)
+		if r.reads.readStateCount != l.readStateCount { // The loop's last check may have followed the attempt.
+			l.checkHeldRequestsSoon()
 		}
 		l.saveRecord(r)
 		l.holdRequest(r)
@@ -139,6 +138,8 @@ func (l *Loop) holdReads(r *request) {
 func (r *request) passReadsOn(cause error, now time.Time) {
 	r.stage = stageReads
 	switch {
+	case !r.holdMemoryOrRefuse():
+		r.returnToLoop(stageAnswer)
 	case errors.Is(cause, evaluation.ErrNeedsDisk) && r.startDiskRead():
 	case !r.isBulk() && !errors.Is(cause, evaluation.ErrNeedsBulk):
 		r.submitJob(scheduling.AdmittedReads, now)
@@ -199,6 +200,7 @@ func (r *request) startDiskRead() bool {
 // a refusal if none can start.
 func (r *request) selectState(now time.Time) error {
 	s, p := r.getServer(), &r.reads
+	p.readStateCount = s.readStateCount.Load()
 	keys := s.loadKeys(now)
 	switch {
 	case keys.err != nil:

@@ -334,3 +334,39 @@ func TestR5UpdateIsAuthorizedInItsOwnStateOrFails(t *testing.T) {
 	require.Nil(t, reply.message)
 	f.requireIdle()
 }
+
+func TestPartialAnswerThatWaitsIsCharged(t *testing.T) {
+	const valueBytes = 200 << 10
+	f := newFixture(t)
+	host := f.connectOperator()
+	f.applyOperation(servicetest.BuildPut(make([]byte, valueBytes)))
+	host.getChannel().account.PendingBytes.Limit = 3 * valueBytes / 2
+	watches := &wire.Read{WatchReads: []*wire.WatchRead{{Session: 1, KeyOrPrefix: servicetest.Key}}}
+	first := host.buildRequest(classRead, buildGet(1), watches).queueRow()
+	second := host.buildRequest(classRead, buildGet(1), watches).sendRow()
+	require.Len(t, first.takeReply().results, 2)
+	require.Equal(t, reasonOverloaded, second.takeReply().getRefusal())
+	f.requireIdle()
+}
+
+func TestBulkReadThatIsHeldForHandOverWaitsForNextChange(t *testing.T) {
+	f := newFixture(t)
+	host, epoch, otherEpoch := f.connectOperator(), f.Node.Serving.Epoch, *f.Node.Serving.Epoch
+	otherEpoch.Digest[0]++
+	f.Node.Serving.Epoch = &otherEpoch
+	queryCount := 0
+	f.Node.AfterQuery = func() {
+		queryCount++
+		require.LessOrEqual(t, queryCount, 2)
+	}
+	request := host.buildRequest(classBulk, buildList()).queueRow()
+	f.runLoop()
+	f.server.RunNextJob(&f.worker, f.Now)
+	f.server.HandleReadStateChange() // The loop holds nothing yet.
+	f.runUntilIdle()
+	require.Equal(t, 2, queryCount)
+	f.Node.Serving.Epoch, f.Node.AfterQuery = epoch, nil
+	f.server.HandleReadStateChange()
+	f.runUntilIdle()
+	require.Len(t, request.takeReply().results, 1)
+}

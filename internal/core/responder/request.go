@@ -42,11 +42,12 @@ type request struct {
 	// next links a requestList.
 	next *request
 	// row and content alias buffer.
-	buffer    []byte
-	row       wire.RequestRow
-	content   wire.RequestContent
-	readCount int
-	stage     stage
+	buffer       []byte
+	row          wire.RequestRow
+	content      wire.RequestContent
+	readCount    int
+	stage        stage
+	isPrefetched bool
 
 	arrivalTime, queuedTime time.Time
 	// queueDelay sums the waits for the loop and for workers.
@@ -230,12 +231,23 @@ func (l *Loop) startWork(r *request) {
 	}
 }
 
-// holdMemory charges r to payer until r ends, unless it is charged already. It reports whether there was space.
+// holdMemory charges r and its partial answer to payer until r ends, and reports whether there was space.
 func (r *request) holdMemory(payer *accounting.Account) bool {
-	if r.quota == nil && payer.PendingBytes.Acquire(r.getByteCount()) {
-		r.quota, r.quotaAmount = &payer.PendingBytes, r.getByteCount()
+	byteCount := r.getByteCount() + len(r.results) + r.message.SizeVT()
+	if r.quota == &payer.PendingBytes && byteCount <= r.quotaAmount {
+		return true
 	}
-	return r.quota != nil
+	return r.replaceQuota(&payer.PendingBytes, byteCount)
+}
+
+// replaceQuota makes r hold amount of quota instead of what it has held, unless it returns false.
+func (r *request) replaceQuota(quota *accounting.Quota, amount int) bool {
+	if !quota.Acquire(amount) {
+		return false
+	}
+	r.quota.Release(r.quotaAmount)
+	r.quota, r.quotaAmount = quota, amount
+	return true
 }
 
 // holdMemoryOrRefuse precedes every wait of an accepted request outside its loop's queues.

@@ -20,6 +20,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -27,6 +28,8 @@ import (
 const (
 	// TickInterval is how often the driver calls Server.HandleTick.
 	TickInterval = 100 * time.Millisecond
+	// maxPendingRoundBytes lets a later round of every slot of a link wait.
+	maxPendingRoundBytes = exchange.SlotCount * accounting.PendingOverheadBytes
 	// sessionSignatureCapacity covers the proofs that hosts repeat.
 	sessionSignatureCapacity = 16 << 10
 )
@@ -101,9 +104,9 @@ type Server struct {
 
 // company holds what a member's gateways and hosts share besides their accounts.
 type company struct {
-	// strangers pays for the requests on the company's links whose channels have had no session, and rounds for the later
-	// rounds there.
-	strangers, rounds *accounting.Account
+	// These pay for the rows on the company's links that no identity pays for: those of channels that have had no
+	// session, the writes without a channel, and later rounds. A flood of one kind so stops no other.
+	strangers, unknownChannels, rounds *accounting.Account
 	// strangerChannels counts the handshakes on the company's links, and their channels until the first session.
 	strangerChannels accounting.Quota
 	strangerWrites   writeAllowance
@@ -122,8 +125,13 @@ func NewServer(config Config, now time.Time) *Server {
 	s.accounts.ExtendAccount = func(*accounting.Account) accounting.Extension { return &delayWindow{} }
 	for member := range s.companies {
 		owner, links := &s.companies[member], accounting.NewGroup(s.accounts.Companies[member].Jobs)
-		owner.strangers, owner.rounds = links.NewAccount(member), links.NewAccount(member)
-		owner.strangers.Extension, owner.rounds.Extension = &delayWindow{}, &delayWindow{}
+		newAccount := func() *accounting.Account {
+			created := links.NewAccount(member)
+			created.Extension = &delayWindow{}
+			return created
+		}
+		owner.strangers, owner.unknownChannels, owner.rounds = newAccount(), newAccount(), newAccount()
+		owner.rounds.PendingBytes.Limit = maxPendingRoundBytes
 		owner.strangerChannels.Limit = maxStrangersPerCompany
 	}
 	s.writes.initialize()

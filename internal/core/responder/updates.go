@@ -85,6 +85,8 @@ func (l *Loop) startUpdate(r *request) {
 	r.dropStatements()
 	r.row.MinSequence, r.row.Selection, r.message, r.queueDelay = sequence, p.selection, nil, 0
 	r.reads.sequence, r.reads.holdDeadline, r.reads.paidCount = sequence, l.uptime+HoldTimeout, r.readCount
-	l.checkHeldRequestsAfter(sequence)
+	if sequence <= l.server.node.GetExecutedSequence() { // No further change of the state need follow.
+		l.checkHeldRequestsSoon()
+	}
 	l.holdRequest(r)
 }

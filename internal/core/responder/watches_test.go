@@ -66,6 +66,8 @@ func TestH1HintsTakeTheLatestNamedRouteAndAreCounted(t *testing.T) {
 	require.EqualValues(t, 3, message.HintCount, "R6 violated: a lost hint is not counted")
 	require.Equal(t, []uint32{7}, message.WatchStatus.Subscriptions)
 	require.Equal(t, f.Genesis.Epoch.Encoded, message.Epoch)
+	f.changeKey()
+	require.NotNil(t, host.takeMessage(f.link, 0), "a request must replace the route of a closed link")
 	f.requireIdle()
 }
 

@@ -69,7 +69,7 @@ func (t *writeTracker) initialize() {
 func (l *Loop) rejectUnknownChannel(r *request) {
 	l.sendRejection(r, wire.Rejection_REJECTION_UNKNOWN_CHANNEL)
 	owner := &l.server.companies[r.link.company]
-	r.account = owner.strangers
+	r.account = owner.unknownChannels
 	if len(r.content.Write) > 0 && owner.strangerWrites.takeCost(0, l.now) && r.holdMemory(r.account) {
 		r.submitWrite(l.now)
 	} else {
@@ -153,7 +153,8 @@ func (r *request) findOrWait(
 	if admission.Err != nil {
 		return result, false, admission.Err
 	}
-	if r.channel != nil && !submission.IsExemptRevocation(admission) && !r.holdWaitingCost(write) {
+	cost := submission.ComputeWaitingCost(write) + len(r.buffer) - len(r.write.encoded) + r.message.SizeVT()
+	if r.channel != nil && !submission.IsExemptRevocation(admission) && !r.replaceQuota(&r.account.WaitingWriteCost, cost) {
 		return result, false, service.ErrTooManyPending
 	}
 	// A host's copy of a write that waits is neither charged nor queued again (W4).
@@ -168,17 +169,6 @@ func (r *request) findOrWait(
 		t.waiters[write.Digest] = append(waiters, r)
 	}
 	return result, r.channel != nil, nil
-}
-
-// holdWaitingCost moves r from its account's pending bytes to the cost of its waiting writes.
-func (r *request) holdWaitingCost(write *operation.Request) bool {
-	cost := submission.ComputeWaitingCost(write) + len(r.buffer) - len(r.write.encoded)
-	if !r.account.WaitingWriteCost.Acquire(cost) {
-		return false
-	}
-	r.quota.Release(r.quotaAmount)
-	r.quota, r.quotaAmount = &r.account.WaitingWriteCost, cost
-	return true
 }
 
 func (r *request) passWriteToNode(admission node.Admission, now time.Time) error {

@@ -145,12 +145,12 @@ func BuildGrant(principal string) *wire.Operation {
 }
 
 // SignRequest returns a new request with a deadline in one minute.
-func (m *Member) SignRequest(signer pkitest.Key, write *wire.Operation) *operation.Request {
+func (m *Member) SignRequest(signer pkitest.Key, writes ...*wire.Operation) *operation.Request {
 	m.requestCount++
 	return operation.SignRequest(m.Genesis.ClusterID, signer.Signer, &wire.RequestBody{
 		SignerChain: signer.Chain, SessionId: make([]byte, operation.SessionIDSize), RequestNumber: m.requestCount,
 		DeadlineNs:  m.Now.Add(time.Minute).UnixNano(),
-		Transaction: wire.Encode(&wire.Transaction{Operations: []*wire.Operation{write}}),
+		Transaction: wire.Encode(&wire.Transaction{Operations: writes}),
 	})
 }
 
@@ -167,11 +167,11 @@ func (m *Member) ExecuteBlock(requests ...*operation.Request) *node.SignedBlock 
 	return &node.SignedBlock{Epoch: head.Epoch, Results: results, Signature: []byte("signature")}
 }
 
-// ApplyOperation executes one block with an operation of org1's operator, which must succeed.
-func (m *Member) ApplyOperation(write *wire.Operation) {
+// ApplyOperation executes one block with a transaction of org1's operator, which must succeed.
+func (m *Member) ApplyOperation(writes ...*wire.Operation) {
 	var result wire.Result
-	require.NoError(m.t, result.UnmarshalVT(m.ExecuteBlock(m.SignRequest(m.Companies[0].Operator,
-		write)).Results.Results[0]))
+	block := m.ExecuteBlock(m.SignRequest(m.Companies[0].Operator, writes...))
+	require.NoError(m.t, result.UnmarshalVT(block.Results.Results[0]))
 	require.Equal(m.t, wire.Code_CODE_OK, result.Code)
 }
 
