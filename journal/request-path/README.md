@@ -58,3 +58,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [1742-measuring-the-lead-of-a-host-clock](1742-measuring-the-lead-of-a-host-clock.md) | Open: two attempts to correct the deadline of a fast clock |
 | [2401-independent-requests](2401-independent-requests.md) | Independent requests instead of seven streams |
 | [2402-the-assembling-gateway](2402-the-assembling-gateway.md) | Rounds and admission at the gateway |
+| [2420-one-timeout-and-one-budget](2420-one-timeout-and-one-budget.md) | A host with one timeout and one budget |

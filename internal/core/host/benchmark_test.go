@@ -1,12 +1,17 @@
 package host_test
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/host"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -70,4 +75,37 @@ func TestGetAllocatesOnlyItsResult(t *testing.T) {
 		allocationCount = min(allocationCount, testing.AllocsPerRun(1, runGet))
 	}
 	require.EqualValues(t, 1, allocationCount)
+}
+
+// BenchmarkHostMemory reports the heap of a host with 20 open sessions, besides their certificates and keys. The
+// scripted members send no resumption tokens, and the handshakes verify no certificates.
+func BenchmarkHostMemory(b *testing.B) {
+	const hostCount, sessionCount = 20, 20
+	f := newColdFixture(b, localRoundTrips)
+	var credentials []membership.Credential
+	for index := range sessionCount {
+		credentials = append(credentials, f.Companies[0].Issue(pki.RoleWorkload, fmt.Sprint(index), f.now).Credential)
+	}
+	measureHeap := func() float64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // It empties the pools.
+		runtime.ReadMemStats(&statistics)
+		return float64(statistics.HeapAlloc)
+	}
+	for b.Loop() {
+		var hosts []*host.Host
+		for range hostCount {
+			for _, credential := range credentials {
+				f.requireSuccess(f.startGet(f.host.NewSession(credential)))
+			}
+			f.runFor(11 * time.Second)
+			hosts = append(hosts, f.host)
+			f.replaceHost(companyGatewayCount)
+		}
+		f.events = nil
+		total := measureHeap()
+		runtime.KeepAlive(hosts)
+		b.ReportMetric((total-measureHeap())/hostCount, "B/host")
+	}
 }

@@ -154,7 +154,11 @@ func (h *Host) handleMemberListUpdate(member int, update *wire.MemberListUpdate)
 func (h *Host) adoptMembers(members *membership.MemberList) {
 	h.CloseConnections(h.now)
 	for _, b := range h.batches {
-		if b.state != batchOver && b.control == nil && b.probe == nil {
+		switch {
+		case b.state == batchOver, b.control != nil:
+		case b.probe != nil:
+			h.releaseOperations(b, func(o *Operation) { h.completeOperation(o, hostapi.ErrProbeUnsettled) })
+		default:
 			h.requeueBatch(b)
 		}
 	}

@@ -40,6 +40,9 @@ func (h *Host) StartCalls(now time.Time, session *Session, control *wire.Request
 		b.addOperation(&call.Operation, 0)
 	}
 	h.budget.recordFirstCopy()
+	if current := h.gateways.current; control.WatchCheck != nil && current != nil && !h.hasWithheldHints() {
+		current.withheldMembers = 0 // The failures of links at different times must not add up.
+	}
 }
 
 func (b *batch) isSingleCall() bool { return b.control != nil && len(b.operations) == 1 }

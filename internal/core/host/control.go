@@ -237,7 +237,7 @@ func cutNumbers(numbers []uint32) (first, rest []uint32) {
 // It overtakes no earlier one of its kind.
 func (h *Host) sendUnanswered(e *encoder, connection *Connection, members quorum.MemberSet) uint64 {
 	r := request{connection: connection, members: members}
-	e.request.QuorumSize = uint32(min(members.GetCount(), h.members.GetQuorumSize()))
+	e.request.QuorumSize = uint32(min(max(1, (members&connection.linked).GetCount()), h.members.GetQuorumSize()))
 	h.encodeRequest(e, &r)
 	if outbox := &r.connection.outbox; outbox.Sink.GetQueuedBytes() > 0 {
 		outbox.AddBehindBulk(exchange.KindRequest, &e.request)

@@ -98,10 +98,12 @@ func TestF1HostBypassesGatewayThatBlocksCorrectMembersBesideByzantineOnes(t *tes
 }
 
 func TestF1SampleExposesGatewayThatAnswersJustInTime(t *testing.T) {
-	f := newColdFixture(t, localRoundTrips)
-	f.gateways[0].extraDelay = 100 * ms
-	f.requireSuccess(f.startGets(getInterval, 15*time.Second)...)
-	require.Equal(t, 1, f.getCurrentGateway())
+	for _, delay := range []time.Duration{100 * ms, 121 * ms} {
+		f := newColdFixture(t, localRoundTrips)
+		f.gateways[0].extraDelay = delay
+		f.requireSuccess(f.startGets(getInterval, 15*time.Second)...)
+		require.Equal(t, 1, f.getCurrentGateway(), "delay %s", delay)
+	}
 }
 
 func TestF1TimeoutHasAnUpperBound(t *testing.T) {
@@ -328,6 +330,25 @@ func TestF4ReturningMemberIsRepairedAtAPace(t *testing.T) {
 		return sent.Members == 1<<3 && len(sent.control.Sessions) == 6 && len(sent.control.Subscriptions) == 1
 	}))
 	f.requireNoGatewayChange()
+}
+
+func TestF4MemberThatWasDownAtTheStartIsRepairedAtAPace(t *testing.T) {
+	f := newColdFixture(t, localRoundTrips)
+	f.stopMembers(3)
+	f.startGets(getInterval, 40*time.Second)
+	f.startMembers(3)
+	f.startGets(getInterval, time.Second)
+	require.Zero(t, f.members[3].handshakeCount)
+	f.startGets(getInterval, 30*time.Second)
+	require.Equal(t, 1, f.members[3].handshakeCount)
+}
+
+func TestF1NewHostPassesGatewaysThatAnswerNoDial(t *testing.T) {
+	f := newColdFixture(t, localRoundTrips)
+	for _, g := range f.gateways[:3] {
+		g.ignoresDials = true
+	}
+	require.Less(t, f.requireSuccess(f.startGet(f.session)), 2500*ms)
 }
 
 func TestF4MembersThatAQuorumNeedsAreRepairedAtOnce(t *testing.T) {

@@ -100,11 +100,11 @@ type gateway struct {
 	turnTime time.Time
 	links    [memberCount]*sink
 	// isDown refuses dials. extraDelay applies to messages for the host.
-	isDown           bool
-	extraDelay       time.Duration
-	fromHost, toHost filter
-	connection       *host.Connection
-	toCore           *sink
+	isDown, ignoresDials bool
+	extraDelay           time.Duration
+	fromHost, toHost     filter
+	connection           *host.Connection
+	toCore               *sink
 }
 
 // sink passes a copy of each message to deliver after delay.
@@ -235,6 +235,9 @@ func (f *fixture) getCurrentGateway() int { return findGateway(f.host.GetCurrent
 // DialGateway implements host.Driver.
 func (f *fixture) DialGateway(connection *host.Connection) {
 	g := f.gateways[findGateway(connection)]
+	if g.ignoresDials {
+		return
+	}
 	f.schedule(4*hostDelay, func() {
 		defer f.applyEffects()
 		if g.isDown {

@@ -129,7 +129,7 @@ type Connection struct {
 	progressTime time.Time
 
 	// isHintRoute is set once a request has named it. hintingMembers have stated their hint counts on it since, and
-	// withheldMembers among them a gap.
+	// withheldMembers among them a gap since the last watch check began.
 	isHintRoute                     bool
 	hintingMembers, withheldMembers quorum.MemberSet
 }
@@ -172,7 +172,7 @@ type gatewaySet struct {
 	// reviewTime is when the standby is next compared with the other gateways.
 	reviewTime time.Time
 
-	unsampledCount, sampleWinCount int
+	unsampledCount, leadCount int
 }
 
 // GetCurrentGateway returns the connection through which first copies go, or nil.
@@ -335,6 +335,12 @@ func (h *Host) HandleDisconnected(now time.Time, connection *Connection, cause e
 func (h *Host) handleReachability(connection *Connection, linked quorum.MemberSet) {
 	g := &h.gateways
 	hasLostQuorum := h.hasQuorum(connection.linked) && !h.hasQuorum(linked)
+	if connection == g.current { // All hosts learn of a member's return at about the same time.
+		for member := range (linked &^ connection.linked & h.channels.awaitingRepair).All() {
+			h.channels.awaitingRepair.Remove(member)
+			h.scheduleRepair(member)
+		}
+	}
 	connection.linked, connection.isLinkedFresh = linked, true
 	// A gateway reports only before another item, so what the standby has said may be old.
 	if connection == g.current && hasLostQuorum && g.standby.isConnected() && g.standby.isLinkedFresh {
@@ -375,7 +381,7 @@ func (h *Host) closeConnection(connection *Connection) {
 // swapGateways makes the standby the current gateway. The requests in flight stay open.
 func (h *Host) swapGateways() {
 	g := &h.gateways
-	g.current, g.standby, g.sampleWinCount = g.standby, g.current, 0
+	g.current, g.standby, g.leadCount = g.standby, g.current, 0
 	if g.current.isConnected() {
 		h.counters.GatewayChangeCount++
 		g.current.hasFailed, g.current.isHintRoute = false, false
@@ -388,6 +394,9 @@ func (h *Host) swapGateways() {
 		b.endRace()
 		if b.spare.connection != nil && b.spare.connection == g.current {
 			b.original, b.spare = b.spare, b.original
+			if b.state < batchSettled {
+				h.startTimers(b)
+			}
 		}
 	}
 	h.scheduleDeadline(h.now)

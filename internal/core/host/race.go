@@ -12,9 +12,9 @@ const (
 	winMargin = 20 * time.Millisecond
 	// A copy of reads has failed after minCopyFailureDelay, unless its timeout or its lane is slower.
 	minCopyFailureDelay = 400 * time.Millisecond
-	// One in sampleInterval batches of gets goes through both gateways. sampleWinCount consecutive wins move the host.
-	sampleInterval = 64
-	sampleWinCount = 3
+	// One in sampleInterval batches of gets goes through both gateways. requiredLeadCount consecutive leads move the host.
+	sampleInterval    = 64
+	requiredLeadCount = 3
 	// A member that reports less than minOverloadDelay does not explain a gateway's refusal.
 	minOverloadDelay = 3 * time.Millisecond
 	// maxRefusalDelay covers the time for which a gateway queues a request, and then its refusal.
@@ -34,6 +34,8 @@ type race struct {
 	// decisionTime, unless it is zero, is when the copy decided its first operation, which is that at slot.
 	decisionTime time.Time
 	slot         int
+	// originalDuration is how long the original has taken for its first decision.
+	originalDuration time.Duration
 	// promptMembers have reported a delay of less than half the timeout, and idleMembers less than minOverloadDelay.
 	promptMembers, idleMembers quorum.MemberSet
 }
@@ -41,6 +43,10 @@ type race struct {
 // sendCopyIfDue takes an overdue batch. It gets one copy for each standby.
 func (h *Host) sendCopyIfDue(b *batch) {
 	standby := h.gateways.standby
+	if b.original.connection == standby { // The host has returned to another gateway since.
+		h.sendOriginal(b)
+		return
+	}
 	h.gateways.isStandbyNeeded = true
 	if !standby.isConnected() || b.spare.connection == standby || (b.lane.copied != nil && b.control == nil) {
 		return
@@ -62,7 +68,7 @@ func (h *Host) sendSampleIfDue(b *batch) {
 		return
 	}
 	g.unsampledCount++
-	isDue := g.unsampledCount >= sampleInterval || g.sampleWinCount > 0 || (h.prefersStandby() && !g.standby.wasSampled)
+	isDue := g.unsampledCount >= sampleInterval || g.leadCount > 0 || (h.prefersStandby() && !g.standby.wasSampled)
 	if isDue && b.lane.failed.IsEmpty() && h.takeRepetition(forRequests, repairPriority) {
 		g.unsampledCount, g.standby.wasSampled = 0, true
 		h.sendCopy(b, true)
@@ -108,7 +114,7 @@ func (h *Host) judgeRace(b *batch) {
 		h.judgePendingCopy(b)
 		return
 	}
-	g, duration := &h.gateways, b.race.decisionTime.Sub(b.spare.sendTime)
+	duration := b.race.decisionTime.Sub(b.spare.sendTime)
 	if b.race.isSample && h.prefersStandby() && duration <= b.timeout {
 		b.endRace()
 		h.swapGateways()
@@ -116,7 +122,8 @@ func (h *Host) judgeRace(b *batch) {
 	}
 	if b.original.decided.has(b.race.slot) {
 		b.endRace()
-		g.sampleWinCount = 0
+		// A write's copy is fast because the original has had it ordered.
+		h.recordLead(b.attempt == nil && b.race.originalDuration > 2*duration+winMargin && !h.isGatewayExcused(b))
 		return
 	}
 	// After a stall of the members both are decided together, in either order.
@@ -132,30 +139,43 @@ func (h *Host) judgeRace(b *batch) {
 		return
 	}
 	b.endRace()
-	if h.isGatewayExcused(b) {
-		g.sampleWinCount = 0
-		return
+	if isExcused := h.isGatewayExcused(b); isExcused || h.now.Before(b.deadline) {
+		h.recordLead(!isExcused)
+	} else {
+		h.leaveLoser()
 	}
-	if g.sampleWinCount++; !b.race.isSample || g.sampleWinCount >= sampleWinCount || h.now.After(b.deadline) {
-		h.budget.refundRepetition()
-		for _, current := range h.lanes {
-			current.isDraining = !current.failed.IsEmpty()
-		}
-		h.abandonConnection(g.current, errOvertaken, minLoserPenalty)
+}
+
+// recordLead takes whether a copy was much faster than an original that was in time, or was decided all the same.
+func (h *Host) recordLead(hasLead bool) {
+	g := &h.gateways
+	if g.leadCount++; !hasLead {
+		g.leadCount = 0
+	} else if g.leadCount == requiredLeadCount {
+		h.leaveLoser()
 	}
+}
+
+// leaveLoser has all that is open or has failed sent through the standby at once.
+func (h *Host) leaveLoser() {
+	h.budget.refundRepetition()
+	for _, current := range h.lanes {
+		current.isDraining = !current.failed.IsEmpty()
+	}
+	h.abandonConnection(h.gateways.current, errOvertaken, minLoserPenalty)
 }
 
 // judgePendingCopy replaces a standby through which a copy has failed.
 func (h *Host) judgePendingCopy(b *batch) {
-	isWanted := b.openCount > 0 || (b.race.isSample && b.hasProgress)
-	if isWanted && !b.spare.isEnded && !h.isDue(h.getCopyFailureTime(b)) {
+	if (b.openCount > 0 || b.hasProgress) && !b.spare.isEnded && !h.isDue(h.getCopyFailureTime(b)) {
 		return
 	}
 	b.endRace()
-	h.gateways.sampleWinCount = 0
+	h.recordLead(false)
+	isNeeded := b.openCount > 0 || (b.race.isSample && b.hasProgress)
 	// In an overload every gateway refuses a part of the requests, and a dial would only add to it.
 	isOverload := b.spare.isRefused() && h.now.Sub(b.lane.decisionTime) < maxExcusedDuration
-	if isWanted && !isOverload && !b.isSingleCall() {
+	if isNeeded && !isOverload && !b.isSingleCall() {
 		b.spare.connection.hasFailed = true
 	}
 }
@@ -193,6 +213,9 @@ func (h *Host) recordDecision(b *batch, r *request, slot int) {
 	}
 	if r == &b.original {
 		h.gateways.rotationDelay = 0
+		if b.race.originalDuration == 0 {
+			b.race.originalDuration = h.now.Sub(r.sendTime)
+		}
 		if !b.hasProgress {
 			b.lane.recordDuration(h.now.Sub(r.sendTime))
 		}

@@ -289,3 +289,40 @@ func FuzzHandleMessage(fuzz *testing.F) {
 		f.requireValue("value")
 	})
 }
+
+// stateRemoval has members state a list without the last company, in each notice.
+func (f *fixture) stateRemoval(members ...int) {
+	known, clusterID := f.Genesis.Epoch.MemberList, f.Genesis.ClusterID
+	change := &wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: f.Companies[6].Name}}
+	step := &wire.MemberListStep{Sequence: 1, Change: wire.Encode(change)}
+	for _, company := range f.Companies[:5] {
+		step.Approvals = append(step.Approvals, known.SignApproval(clusterID, step.Change, company.Operator.Credential))
+	}
+	for _, member := range members {
+		replica, exporter := f.Replicas[member], f.members[member].exporter
+		binding := membership.SignBinding(
+			clusterID, exporter, replica.ChannelKey.Credential, replica.Company.ActiveKey.Credential)
+		f.members[member].editNotice = func(message *wire.MemberMessage) {
+			message.MemberListUpdate = &wire.MemberListUpdate{Binding: binding, Steps: []*wire.MemberListStep{step}}
+		}
+	}
+}
+
+func TestR7RequestsStartAgainUnderAConfirmedMemberList(t *testing.T) {
+	f := newFixture(t, localRoundTrips)
+	f.stateRemoval(0, 1)
+	f.requireSuccess(f.startGet(f.session))
+	require.Zero(t, f.host.GetMembers().Version)
+	require.Contains(t, f.host.DescribeMembers(), "obtain a current trust file")
+
+	// The members go on answering in an epoch of the earlier list.
+	f.stateRemoval(2)
+	f.requests = nil
+	get, write := f.startGet(f.session), f.startPut(f.session, testKey, "value")
+	f.requireOpen(get, time.Second)
+	require.False(t, write.isDone)
+	require.EqualValues(t, 1, f.host.GetMembers().Version)
+	require.Positive(t, f.countRequests(func(sent sentRequest) bool {
+		return hasWrite(sent) && sent.content.MemberListVersion == 1 && sent.Members < 1<<6
+	}))
+}
