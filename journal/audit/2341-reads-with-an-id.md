@@ -12,5 +12,5 @@
 
 A flag in the record's first byte marks the ID, so earlier files read as before. Records without one are still aggregated, and their counts can still be too low.
 
-**Buffering.** An evaluator collects a batch's records in its own buffer, and takes one shard's lock per batch instead of one per read. That is under 2% of a get's time in the profiles of 2340.
+**Buffering.** An evaluator collects a batch's records in its own buffer, and takes one shard's lock per batch instead of one per read. That is about 2% of a get's time in the profiles of 2340.
 The encoder takes 1.2 to 1.4 µs per read on a busy machine: 45% compression, 28% the map of allowances, and 10% the records. It was not changed.

@@ -12,7 +12,7 @@ A real replica of four had 1,000,000 keys, 20,000 sessions, 100,000 watches, and
 | Key index | 124 | Keys and versions |
 | Overlays | 95 | Nothing; bounded |
 | Blocks and received frames | 100 | Nothing; bounded |
-| Subscriptions | About 45, and 33% of all objects | Watches |
+| Subscriptions | About 45, and about 30% of all objects | Watches |
 | Change index | 22 | Retained changes |
 | Scopes | 20 | Namespaces |
 
@@ -23,7 +23,7 @@ By extrapolation, the whole fleet has 2 to 2.5 GiB live, and subscriptions are m
 | A program with 0.9 GiB of live pointers that allocates 30 MiB a second, for 7 minutes | Peak resident, GiB | Collections | Their CPU seconds |
 |---|---|---|---|
 | Before | 4.9 | 4 | 4.9 |
-| After | 2.9 | 7 | 6.6 |
+| After | 2.9 | 7 | 6.3 |
 
 That is one run each. No replica of the full size has run with the change.
 
