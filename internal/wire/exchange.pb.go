@@ -920,8 +920,8 @@ func (x *SessionResult) GetRefusal() *Refusal {
 // MemberLoad is the delay that a member takes for its own (F1).
 type MemberLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The longest time in about the last second for which a request of the host's company has waited at the member, or the
-	// member's process has not run.
+	// The longest time in about the last second for which a row of the host's company or a job of its account has waited at
+	// the member, or the member's process has not run.
 	DelayMs       uint32 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -213,7 +213,7 @@ func TestL3DelayedReadsUseRateThatWasLeftUnused(t *testing.T) {
 	require.Equal(t, []byte{2, byte(reasonRateLimited)}, reply.message.ReadRefusals)
 	delayed := host.buildRequest(classRead, repeatGet(2*accounting.DelayedRateSeconds)...)
 	delayed.content.IsDelayed = true
-	require.Len(t, delayed.exchangeRow().indexes, 2*accounting.DelayedRateSeconds-2)
+	require.Len(t, delayed.exchangeRow().indexes, 2*accounting.DelayedRateSeconds-2, "L3 violated")
 	f.link.connectHost(f.EnrollReader("app")).requireValue()
 }
 

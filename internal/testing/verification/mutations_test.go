@@ -38,6 +38,7 @@ type detector struct {
 }
 
 var mutations = slices.Concat(
+	responderMutations,
 	protocolMutations, requestPathMutations, authenticationMutations, grantMutations, watchMutations,
 )
 

@@ -1,0 +1,68 @@
+package verification
+
+const responderPackage = "internal/core/responder"
+
+func mutateResponder(name, file, original, replacement, test, failure string) mutation {
+	return mutation{
+		name: name, edits: []edit{{responderPackage + "/" + file, original, replacement}},
+		detectors: []detector{{responderPackage, test, failure}},
+	}
+}
+
+// responderMutations are defects of a member that answers independent requests.
+var responderMutations = []mutation{
+	mutateResponder("replay_window_unchecked", "channel.go",
+		"!c.replayWindows.Accept(content.Number):", "!c.replayWindows.Accept(content.Number) && false:",
+		"TestQ1ReplaysAndForgeriesCostAndChangeNothing", "Q1 violated"),
+	mutateResponder("request_tag_unchecked", "request.go",
+		"credential.GetTag()) {", "credential.GetTag()) && false {",
+		"TestQ1ReplaysAndForgeriesCostAndChangeNothing", "Q1 violated"),
+	mutateResponder("statement_without_request", "reads.go",
+		"RequestDigest: r.digest, Index", "Index",
+		"TestQ1StatementsAndNoticesDependOnRequestAndChannel", "Q2 violated"),
+	mutateResponder("session_number_reused", "sessions.go",
+		"case isOpen && !isSameCertificate", "case false && !isSameCertificate",
+		"TestQ1SessionNumberKeepsItsIdentity", "Q1 violated"),
+	mutateResponder("read_overtakes_proof", "channel.go",
+		"r.awaitedProof = c.lastProofSerial", "r.awaitedProof = 0",
+		"TestFirstRequestWaitsForItsHandshakeAndLaterOnesForItsProofs", "Q1 violated"),
+	mutateResponder("host_key_unproved", "proofs.go",
+		"hostKey == nil && c.verifyHostKey(control, c.server.config.Genesis.ClusterID)", "hostKey == nil",
+		"TestR1SessionNeedsItsKeyAndHostKeyOnThisChannel", "R1 violated"),
+	mutateResponder("endorsement_unchecked", "proofs.go",
+		"FindInvalid(entries)", "FindInvalid(entries[:0])",
+		"TestR1SessionNeedsItsKeyAndHostKeyOnThisChannel", "R1 violated"),
+	mutateResponder("binding_sent_once", "binding.go",
+		"if namedVersion == c.bindingVersion {", "if namedVersion == c.bindingVersion || c.sessions != nil {",
+		"TestK3BindingsAreRepeatedUntilHostNamesThem", "K3 violated"),
+	mutateResponder("round_below_floor", "reads.go",
+		"p.sequence = max(p.floor, r.content.MinSequence,", "p.sequence = max(r.content.MinSequence,",
+		"TestR5RequestIsAnsweredAsOfItsFloorOrLater", "R5 violated"),
+	mutateResponder("round_with_other_content", "request.go",
+		"len(r.row.Content) > 0 && exchange", "false && exchange",
+		"TestR5LaterRoundNeedsLinkContentCountAndTimeOfItsFirst", "R5 violated: content"),
+	mutateResponder("rounds_without_limit", "request.go",
+		"first.roundCount++", "",
+		"TestR5LaterRoundNeedsLinkContentCountAndTimeOfItsFirst", "R5 violated: count"),
+	mutateResponder("floor_without_expiry", "request.go",
+		" && l.uptime < first.deadline", "",
+		"TestR5LaterRoundNeedsLinkContentCountAndTimeOfItsFirst", "R5 violated: time"),
+	mutateResponder("round_causes_refusal", "answer.go",
+		"\tif r.isFirstAnswer() {\n", "\tif true {\n",
+		"TestR5LaterRoundsAreChargedToLinkAndCarryNoRefusal", "Q2 violated"),
+	mutateResponder("delayed_reads_use_prompt_rate", "reads.go",
+		"Identity), r.content.IsDelayed", "Identity), false",
+		"TestL3DelayedReadsUseRateThatWasLeftUnused", "L3 violated"),
+	mutateResponder("statement_without_last_change", "reads.go",
+		"r.epoch.Digest, LastChange: lastChange,", "r.epoch.Digest,",
+		"TestR5RequestIsAnsweredAsOfItsFloorOrLater", "Q2 violated"),
+	mutateResponder("hints_uncounted", "watches.go",
+		"c.hintCount++", "c.hintCount = 2",
+		"TestH1HintsTakeTheLatestNamedRouteAndAreCounted", "R6 violated"),
+	mutateResponder("pause_unreported", "loop.go",
+		"s.pauses.recordDelay(now.Sub(l.now), l.uptime)", "",
+		"TestF1LoadReportsRecentWaitsAndPauses", "F1 violated"),
+	mutateResponder("steps_only_unasked", "binding.go",
+		"if isBehind && r.isFirstAnswer()", "if isBehind && isStranger && r.isFirstAnswer()",
+		"TestR7MemberThatDoesNotServeTellsHostsAndGatewaysOfNewList", "R7 violated"),
+}
