@@ -121,7 +121,7 @@ func (h *Host) startTimers(b *batch) {
 // HandleProgress reports that byteCount further bytes of a long message have arrived on connection. They extend the
 // deadlines of the requests that may have such an answer, at the minimum rate. It has no effects.
 func (h *Host) HandleProgress(now time.Time, connection *Connection, byteCount int) {
-	h.now, connection.progressTime = now, now
+	h.now, connection.progressTime, connection.receiveTime = now, now, now
 	extend := func(deadline time.Time, limit time.Duration) time.Time {
 		return deadline.Add(max(0, min(time.Duration(byteCount)*timePerByte, now.Add(limit).Sub(deadline))))
 	}
@@ -151,7 +151,7 @@ func (h *Host) HasTransfer(now, waitStartTime time.Time) bool {
 
 // advanceBatches visits the newest first, so the budget goes to the operations that can still be on time.
 func (h *Host) advanceBatches() {
-	h.gateways.isStandbyNeeded, h.channels.isQuorumLate = false, false
+	h.gateways.isStandbyNeeded, h.gateways.isCallOverdue, h.channels.isQuorumLate = false, false, false
 	for _, b := range slices.Backward(h.batches) {
 		if b.state != batchOver && b.race.isUndecided {
 			h.judgeRace(b)

@@ -109,7 +109,7 @@ func (h *Host) prepareSingleCall(b *batch) bool {
 			h.startHandshake(g.standby, call.Member)
 		}
 	case first != nil || second != nil:
-		g.isStandbyNeeded = true
+		g.isStandbyNeeded, g.isCallOverdue = true, true
 	case h.channels.open.Has(call.Member):
 		return true
 	default:

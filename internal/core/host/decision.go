@@ -21,7 +21,7 @@ var (
 
 // HandleMessage takes a message from a gateway. After an error, the driver closes the connection.
 func (h *Host) HandleMessage(now time.Time, connection *Connection, message []byte) error {
-	h.now = now
+	h.now, connection.receiveTime = now, now
 	for len(message) > 0 && connection.isConnected() {
 		kind, payload, rest, err := exchange.CutItem(message)
 		if err == nil {

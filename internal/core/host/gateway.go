@@ -39,6 +39,7 @@ const (
 
 var (
 	errOvertaken     = errors.New("the gateway was slower than the standby")
+	errSilent        = errors.New("the gateway has sent nothing")
 	errFewLinks      = errors.New("the gateway reaches too few members")
 	errWithheldHints = errors.New("the gateway has withheld hints")
 	errStandbyFailed = errors.New("the gateway has delivered no quorum")
@@ -127,6 +128,8 @@ type Connection struct {
 	excuseTime time.Time
 	// progressTime is when a part of a long message last arrived.
 	progressTime time.Time
+	// receiveTime is when anything last arrived, and probeTime when the host last asked for a sign of life.
+	receiveTime, probeTime time.Time
 
 	// isHintRoute is set once a request has named it. hintingMembers have stated their hint counts on it since, and
 	// withheldMembers among them a gap since the last watch check began.
@@ -167,8 +170,10 @@ type gatewaySet struct {
 	startTime time.Time
 	// isStandbyNeeded is set while anything is overdue.
 	isStandbyNeeded bool
-	rotationTime    time.Time
-	rotationDelay   time.Duration
+	// isCallOverdue is set while a call to one member is.
+	isCallOverdue bool
+	rotationTime  time.Time
+	rotationDelay time.Duration
 	// reviewTime is when the standby is next compared with the other gateways.
 	reviewTime time.Time
 
@@ -237,6 +242,30 @@ func (h *Host) checkGateways() {
 	}
 }
 
+// probeGateways replaces a silent standby, and a silent current gateway once the standby answers. A call to one member
+// needs this, because its own delay says nothing about a gateway.
+func (h *Host) probeGateways() {
+	g := &h.gateways
+	isCurrentSilent := h.probeConnection(g.current)
+	if h.probeConnection(g.standby) {
+		g.standby.hasFailed = true
+	} else if isCurrentSilent && g.standby.receiveTime.After(g.current.probeTime) {
+		h.abandonConnection(g.current, errSilent, minLoserPenalty)
+	}
+}
+
+// probeConnection asks a quiet gateway which members it reaches, and reports whether that answer is overdue.
+func (h *Host) probeConnection(connection *Connection) (isSilent bool) {
+	if !connection.probeTime.After(connection.receiveTime) {
+		if !h.isDue(connection.receiveTime.Add(standbyDialTimeout)) {
+			return false
+		}
+		connection.probeTime = h.now
+		connection.outbox.Add(exchange.KindReachability, exchange.Bytes(nil))
+	}
+	return h.isDue(connection.probeTime.Add(standbyDialTimeout))
+}
+
 func (h *Host) hasWithheldHints() bool {
 	return (h.gateways.current.withheldMembers & h.voters).GetCount() > h.members.GetFaultCount()
 }
@@ -252,6 +281,9 @@ func (h *Host) maintainGateways() {
 		if g.current == nil {
 			return
 		}
+	}
+	if g.isCallOverdue && g.standby.isConnected() {
+		h.probeGateways()
 	}
 	isNeeded := g.isStandbyNeeded || !h.hasQuorum(g.current.linked) || h.hasWithheldHints()
 	if !g.current.isConnected() {

@@ -47,7 +47,7 @@ func (h *Host) sendCopyIfDue(b *batch) {
 		h.sendOriginal(b)
 		return
 	}
-	h.gateways.isStandbyNeeded = true
+	h.gateways.isStandbyNeeded, h.gateways.isCallOverdue = true, h.gateways.isCallOverdue || b.isSingleCall()
 	if !standby.isConnected() || b.spare.connection == standby || (b.lane.copied != nil && b.control == nil) {
 		return
 	}

@@ -316,6 +316,21 @@ func TestCallBypassesGatewayThatLacksTheMemberOrIsSilent(t *testing.T) {
 	require.Less(t, f.requireSuccess(f.startStatus(2)), 500*ms)
 }
 
+func TestCallsFindTheOnlyGatewayThatIsNotSilent(t *testing.T) {
+	f := newFixture(t, localRoundTrips)
+	survivor := len(f.gateways) - 1
+	for _, g := range f.gateways[:survivor] {
+		g.fromHost, g.toHost = dropAll, dropAll
+	}
+	for range 15 {
+		call := f.startStatus(2)
+		f.runFor(2 * time.Second)
+		f.host.Cancel(&call.call.Operation)
+	}
+	require.Equal(t, survivor, f.getCurrentGateway())
+	require.Less(t, f.requireSuccess(f.startStatus(2)), 50*ms)
+}
+
 func TestCallFailsWithoutAnyGateway(t *testing.T) {
 	f := newColdFixture(t, localRoundTrips)
 	for _, g := range f.gateways {
