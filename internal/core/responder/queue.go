@@ -127,9 +127,9 @@ func (l *Loop) prefetchRows(first *request) {
 	if first == nil || first.isPrefetched || first.next == nil || l.now.Sub(first.queuedTime) >= MaxRowWait {
 		return
 	}
-	planned := l.plannedReads
-	for r, rowCount := first, 0; r != nil && max(rowCount, len(planned)) < prefetchCount; r, rowCount = r.next, rowCount+1 {
-		r.isPrefetched = true
+	planned, rowCount := l.plannedReads, 0
+	for r := first; r != nil && max(rowCount, len(planned)) < prefetchCount; r = r.next {
+		r.isPrefetched, rowCount = true, rowCount+1
 		if credential := r.getCredential(); credential != nil && r.readCount > 0 && !r.isBulk() {
 			if c := l.server.channels.findChannel(credential.GetChannelID()); c != nil {
 				planned = c.appendPlannedReads(planned, r)

@@ -154,7 +154,8 @@ func (r *request) findOrWait(
 		return result, false, admission.Err
 	}
 	cost := submission.ComputeWaitingCost(write) + len(r.buffer) - len(r.write.encoded) + r.message.SizeVT()
-	if r.channel != nil && !submission.IsExemptRevocation(admission) && !r.replaceQuota(&r.account.WaitingWriteCost, cost) {
+	needsQuota := r.channel != nil && !submission.IsExemptRevocation(admission)
+	if needsQuota && !r.replaceQuota(&r.account.WaitingWriteCost, cost) {
 		return result, false, service.ErrTooManyPending
 	}
 	// A host's copy of a write that waits is neither charged nor queued again (W4).
