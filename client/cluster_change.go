@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -31,20 +32,25 @@ func parseCompanyEntry(description []byte) (*wire.CompanyEntry, error) {
 }
 
 // NewAdditionChange makes the company in description, the content of its company.json, a candidate. It
-// becomes a voter when its replica has caught up. If replacedCompany is not empty, that step also
-// removes that company.
-func NewAdditionChange(description []byte, replacedCompany string) (ClusterChange, error) {
+// becomes a voter when its replica has caught up.
+func NewAdditionChange(description []byte) (ClusterChange, error) {
 	entry, err := parseCompanyEntry(description)
 	if err != nil {
 		return ClusterChange{}, err
 	}
-	entry.Member.ReplacedCompany = replacedCompany
 	return newClusterChange(&wire.ClusterChange{Kind: &wire.ClusterChange_AddMember{AddMember: entry}}), nil
 }
 
-// NewRemovalChange removes a voter or a candidate, with its grants in other companies' namespaces.
+// NewRemovalChange removes a voter, a candidate or an expelled company, with its grants in other companies'
+// namespaces. See Member.RequiresExpulsion.
 func NewRemovalChange(company string) ClusterChange {
 	return newClusterChange(&wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: company}})
+}
+
+// NewExpulsionChange ends a voter's vote and access as a removal does, but keeps the size of the quorum. The company
+// counts as one of the f faulty members until it is removed or returns.
+func NewExpulsionChange(company string) ClusterChange {
+	return newClusterChange(&wire.ClusterChange{Kind: &wire.ClusterChange_ExpelMember{ExpelMember: company}})
 }
 
 // NewAddressChange replaces the addresses at which clients and peers reach a company's replica.
@@ -76,8 +82,8 @@ func NewQuotaChange(company string, quota Quota) ClusterChange {
 }
 
 func (c ClusterChange) decode() *wire.ClusterChange {
-	message := &wire.ClusterChange{}
-	if message.UnmarshalVT(c.encoded) != nil {
+	message, err := membership.DecodeChange(c.encoded)
+	if err != nil {
 		message.Reset()
 	}
 	return message
@@ -103,6 +109,8 @@ func (c ClusterChange) String() string {
 		return fmt.Sprintf("add %s: %s", member.GetName(), describeEntry(member))
 	case *wire.ClusterChange_RemoveMember:
 		return "remove " + kind.RemoveMember
+	case *wire.ClusterChange_ExpelMember:
+		return "expel " + kind.ExpelMember
 	case *wire.ClusterChange_SetAddresses:
 		member := kind.SetAddresses
 		return fmt.Sprintf("set the addresses of %s: client_address=%s peer_address=%s", member.GetName(), member.GetClientAddress(), member.GetPeerAddress())

@@ -21,6 +21,7 @@ var limitErrors = map[wire.Code]error{
 	wire.Code_CODE_TOO_MANY_REVOCATIONS: fmt.Errorf("%w: the company's revocations fill their quota; revoke an ID from "+
 		"`heptad workload list` or a CA, run `heptad company revoke-issued-before`, or have max_bytes raised",
 		ErrQuotaExceeded),
+	wire.Code_CODE_VOTERS_LAGGING:  errVotersLagging,
 	wire.Code_CODE_SCOPE_NOT_EMPTY: fmt.Errorf("%w: it has a key, or a grant that is new or under a hold", ErrConflict),
 	wire.Code_CODE_TOO_MANY_PROPOSALS: fmt.Errorf(
 		"%w: a company has at most %d pending proposals; withdraw one", ErrInvalid, wire.MaxProposalsPerCompany),

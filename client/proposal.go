@@ -5,20 +5,32 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// Running voters log that they have left a member list within maxLaggingDuration (M11).
+const (
+	maxLaggingDuration   = 5 * time.Second
+	laggingRetryInterval = 500 * time.Millisecond
+)
+
+var errVotersLagging = fmt.Errorf("%w: an earlier member list could mislead a replica", ErrConflict)
+
 // Governance is the verified state of the cluster's decisions.
 type Governance struct {
-	MemberListVersion uint64     `json:"member_list_version"`
-	MemberListDigest  string     `json:"member_list_digest"`
-	ProtocolVersion   uint32     `json:"protocol_version"`
-	QuorumSize        int        `json:"quorum_size"`
-	Members           []Member   `json:"members"`
-	Proposals         []Proposal `json:"proposals"`
+	MemberListVersion uint64 `json:"member_list_version"`
+	MemberListDigest  string `json:"member_list_digest"`
+	ProtocolVersion   uint32 `json:"protocol_version"`
+	QuorumSize        int    `json:"quorum_size"`
+	// Size is n: the voters and the expelled companies.
+	Size      int        `json:"size"`
+	Members   []Member   `json:"members"`
+	Proposals []Proposal `json:"proposals"`
 }
 
 // The values of Member.Standing.
@@ -37,6 +49,10 @@ type Member struct {
 	PeerAddress   string `json:"peer_address"`
 	// RootDigest is the SHA-256 digest of the root certificate, in hexadecimal.
 	RootDigest string `json:"root_digest"`
+	// IsExpelled reports a company that is no voter, but still counts in n and as one of the f faulty members.
+	IsExpelled bool `json:"is_expelled"`
+	// RequiresExpulsion reports that the cluster would refuse NewRemovalChange at its present size.
+	RequiresExpulsion bool `json:"requires_expulsion"`
 }
 
 // Proposal is a change that some companies have approved. Any decision voids all proposals.
@@ -71,10 +87,12 @@ func (s *Session) GetGovernance(ctx context.Context) (Governance, error) {
 	}
 	members, state := answer.Epoch.MemberList, answer.Result.GetMembership()
 	governance := Governance{MemberListVersion: members.Version, MemberListDigest: members.Digest.String(), ProtocolVersion: state.GetProtocolVersion(), QuorumSize: members.GetQuorumSize(), Proposals: []Proposal{}}
-	for _, member := range members.Members {
+	governance.Size = members.GetSize()
+	for index, member := range members.Members {
 		governance.Members = append(governance.Members, Member{
 			Company: member.Name, Standing: formatStanding(member), TrustDomain: member.TrustDomain,
 			ClientAddress: member.ClientAddress, PeerAddress: member.PeerAddress, RootDigest: formatRootDigest(member),
+			IsExpelled: member.IsExpelled, RequiresExpulsion: members.RequiresExpulsion(index),
 		})
 	}
 	for _, approval := range state.GetApprovals() {
@@ -119,29 +137,56 @@ func (s *Session) ApproveChange(ctx context.Context, change ClusterChange) (Appr
 	if change.suspendedCompany != "" {
 		return s.sendSuspend(ctx, change.suspendedCompany, change.isLift)
 	}
+	for deadline := time.Now().Add(maxLaggingDuration); ; {
+		approval, err := s.sendApproval(ctx, change)
+		if !errors.Is(err, errVotersLagging) || time.Now().After(deadline) {
+			return approval, err
+		}
+		select {
+		case <-ctx.Done():
+			return approval, err
+		case <-time.After(laggingRetryInterval):
+		}
+	}
+}
+
+func (s *Session) sendApproval(ctx context.Context, change ClusterChange) (Approval, error) {
 	answer, err := s.readMembership(ctx)
 	if err != nil {
 		return Approval{}, err
 	}
-	members := answer.Epoch.MemberList
-	if err := s.checkChange(ctx, answer.Epoch, change); err != nil {
+	members, state := answer.Epoch.MemberList, answer.Result.GetMembership()
+	if err := s.checkChange(ctx, answer.Epoch, state.GetProtocolVersion(), change); err != nil {
 		return Approval{}, err
 	}
 	approval, err := s.sendCommand(ctx, "proposal "+change.GetID(), &wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: &wire.Approve{
 		Change:          change.encoded,
-		DecisionCounter: answer.Result.GetMembership().GetDecisionCounter(),
+		DecisionCounter: state.GetDecisionCounter(),
 		Approval:        members.SignApproval(s.client.trust.clusterID, change.encoded, s.replicas.GetCredential()),
 	}}})
-	if errors.Is(err, ErrConflict) {
+	if errors.Is(err, errVotersLagging) {
+		err = fmt.Errorf("%w: the replicas of %v have not logged member list version %d; let them catch up and reach "+
+			"their issuers, or expel their companies", err, listLaggingVoters(members, state), members.Version)
+	} else if errors.Is(err, ErrConflict) {
 		err = fmt.Errorf("%w: a decision came first, or more than f members would lack signing keys", err)
 	}
 	return approval, err
 }
 
+func listLaggingVoters(members *membership.MemberList, state *wire.MembershipState) (companies []string) {
+	for _, member := range members.GetVoters() {
+		if state.Members[member].MemberListVersion < members.Version {
+			companies = append(companies, members.Members[member].Name)
+		}
+	}
+	return companies
+}
+
 // checkChange gives the reason for most rejections, of which the cluster returns only a code. It also
-// keeps a company from approving a protocol version that would stop its own replica, or a change that revives
-// an earlier member list.
-func (s *Session) checkChange(ctx context.Context, epoch *membership.Epoch, change ClusterChange) error {
+// keeps a company from approving a protocol version that would stop its own replica.
+func (s *Session) checkChange(
+	ctx context.Context, epoch *membership.Epoch, protocolVersion uint32, change ClusterChange,
+) error {
 	switch kind := change.decode().Kind.(type) {
 	case nil:
 		return fmt.Errorf("%w: the change is empty, or of a kind that this build does not know", ErrInvalid)
@@ -161,17 +206,29 @@ func (s *Session) checkChange(ctx context.Context, epoch *membership.Epoch, chan
 			return fmt.Errorf("%w: the replica of %s supports protocol versions up to %d, not %d; upgrade it first", ErrInvalid, s.company, supported, kind.ProtocolVersion)
 		}
 	default:
-		next, err := epoch.ApplyStep(&wire.MemberListStep{Change: change.encoded})
-		if err != nil {
-			return newInvalidError(err)
-		}
-		if added := change.decode().GetAddMember(); added != nil {
-			if other := next.FindConcurrentReplacement(next.FindMember(added.Member.Name)); other != nil {
-				return fmt.Errorf("%w: %s has yet to replace %s; wait for that, or remove that candidate",
-					ErrConflict, other.Name, other.ReplacedCompany)
-			}
-		}
-		return s.checkEarlierLists(ctx, epoch, next)
+		return checkListChange(epoch.MemberList, rules.SelectRevision(protocolVersion), change)
+	}
+	return nil
+}
+
+// checkListChange also refuses the changes that are safe only under M11, while the cluster does not enforce that.
+func checkListChange(members *membership.MemberList, revision rules.Revision, change ClusterChange) error {
+	next, err := members.ApplyStep(&wire.MemberListStep{Change: change.encoded})
+	if err != nil {
+		return newInvalidError(err)
+	}
+	isEnded := func(member int) bool { return members.IsVoterEnded(member, next) }
+	endsVoter := slices.ContainsFunc(members.GetVoters(), isEnded)
+	switch err := members.CheckSuccessor(next); {
+	case endsVoter && !revision.Has(rules.ProtocolVersion3):
+		return fmt.Errorf("%w: this change needs protocol version 3; have q companies run `heptad proposal protocol 3`",
+			ErrInvalid)
+	case errors.Is(err, membership.ErrPendingCandidate):
+		return fmt.Errorf("%w: %w; wait until it votes, or remove it", ErrConflict, err)
+	case errors.Is(err, membership.ErrExpulsionRequired):
+		return fmt.Errorf("%w: %w; add another company first, or expel this one", ErrInvalid, err)
+	case err != nil:
+		return newInvalidError(err)
 	}
 	return nil
 }

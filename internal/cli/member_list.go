@@ -15,11 +15,15 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // newMemberListCommands returns the subcommands of `heptad member` that read or change the member list.
 func newMemberListCommands() []*cobra.Command {
-	return []*cobra.Command{newListMembersCommand(), newAddMemberCommand(), newRemoveMemberCommand(), newSetAddressCommand(), newReplaceRootCommand()}
+	return []*cobra.Command{
+		newListMembersCommand(), newAddMemberCommand(), newRemoveMemberCommand(), newExpelMemberCommand(),
+		newSetAddressCommand(), newReplaceRootCommand(),
+	}
 }
 
 func newListMembersCommand() *cobra.Command {
@@ -42,6 +46,15 @@ func newListMembersCommand() *cobra.Command {
 			fmt.Fprintf(table, "\n%s\t%s\t%s\t%s\t%s\t%.16s", member.Company, member.Standing, member.TrustDomain, member.ClientAddress, member.PeerAddress, member.RootDigest)
 		}
 		_ = table.Flush() // A strings.Builder does not fail.
+		for _, member := range governance.Members {
+			if member.IsExpelled {
+				fmt.Fprintf(&text, "\n\n%s is expelled, and counts as a faulty member until `heptad member remove %[1]s` is "+
+					"approved.", member.Company)
+				if member.RequiresExpulsion {
+					text.WriteString(" Add another company first.")
+				}
+			}
+		}
 		return call.printResult(governance, "%s", text.String())
 	})
 }
@@ -52,16 +65,15 @@ func newAddMemberCommand() *cobra.Command {
 		Short: "Approve a new company, or the return of a removed one",
 		Long: `Approve a company by its company.json. It becomes a candidate, runs "heptad company enter", and votes
 as soon as its replica has caught up. A company that returns with its directory keeps its last addresses.` + proposalHelp,
-		Example: "  heptad member add org8.json\n  heptad member add org8.json --replace org3",
+		Example: "  heptad member add org8.json",
 		Args:    cobra.ExactArgs(1),
 	}
-	replaced := command.Flags().String("replace", "", "remove this `COMPANY` in the step in which the new one starts to vote")
 	return newClientCommand(command, func(call *invocation) error {
 		description, err := call.readInput(call.arguments[0], maxDescriptionBytes)
 		if err != nil {
 			return err
 		}
-		if _, err := client.NewAdditionChange(description, *replaced); err != nil {
+		if _, err := client.NewAdditionChange(description); err != nil {
 			return err
 		}
 		return call.runSession(func(ctx context.Context, session *client.Session, call *invocation) error {
@@ -73,7 +85,7 @@ as soon as its replica has caught up. A company that returns with its directory 
 			if err != nil {
 				return err
 			}
-			change, err := client.NewAdditionChange(current, *replaced)
+			change, err := client.NewAdditionChange(current)
 			if err != nil {
 				return err
 			}
@@ -108,25 +120,54 @@ func newRemoveMemberCommand() *cobra.Command {
 		Use:   "remove COMPANY",
 		Short: "Approve the removal of a company",
 		Long: `Approve the removal of a company. Its replica, operators and workloads then count for nothing, and it
-loses its grants. At least four voters must remain.` + proposalHelp,
+loses its grants. At least four members must remain. Unless there are 5, 8 or more generally 3f+2 members, this
+first approves "heptad member expel". Run it again afterward, or among 3f+1 once another company has
+been added.` + proposalHelp,
 		Example: "  heptad member remove org3",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, session *client.Session, call *invocation) error {
-		company := call.arguments[0]
-		change := client.NewRemovalChange(company)
-		governance, err := session.GetGovernance(ctx)
-		if err != nil {
-			return err
-		}
-		// Companies approve independently, so those after the q-th find the removal in effect.
-		if slices.ContainsFunc(governance.Members, func(member client.Member) bool {
-			return member.Company == company && member.Standing == client.StandingRemoved
-		}) {
-			record := proposalRecord{approvalRecord: approvalRecord{IsDecided: true}, ID: change.GetID(), Description: change.String()}
-			return call.printResult(record, "%s is already removed", company)
-		}
-		return approveChange(ctx, session, call, change)
+		return approveExclusion(ctx, session, call, false)
 	})
+}
+
+func newExpelMemberCommand() *cobra.Command {
+	return newSessionCommand(&cobra.Command{
+		Use:   "expel COMPANY",
+		Short: "Approve the immediate end of a company's vote and access",
+		Long: `Approve the expulsion of a company. It loses its vote, access and grants, however far other replicas lag.
+The quorum keeps its size, so the company counts as one of the f faulty members until it is removed.` + proposalHelp,
+		Example: "  heptad member expel org3",
+		Args:    cobra.ExactArgs(1),
+	}, func(ctx context.Context, session *client.Session, call *invocation) error {
+		return approveExclusion(ctx, session, call, true)
+	})
+}
+
+// approveExclusion approves a removal, or an expulsion if isExpulsion is set or the list requires one.
+func approveExclusion(ctx context.Context, session *client.Session, call *invocation, isExpulsion bool) error {
+	company := call.arguments[0]
+	governance, err := session.GetGovernance(ctx)
+	if err != nil {
+		return err
+	}
+	var member client.Member
+	hasName := func(other client.Member) bool { return other.Company == company }
+	if index := slices.IndexFunc(governance.Members, hasName); index >= 0 {
+		member = governance.Members[index]
+	}
+	// With four members, an expulsion leaves no tolerance for faults, so it must be explicit.
+	isExpulsion = isExpulsion || member.RequiresExpulsion && (governance.Size > wire.MinMemberCount || member.IsExpelled)
+	change := client.NewRemovalChange(company)
+	if isExpulsion {
+		change = client.NewExpulsionChange(company)
+	}
+	// Companies approve independently, so those after the q-th find the change in effect.
+	if member.Standing == client.StandingRemoved && (isExpulsion || !member.IsExpelled) {
+		record := proposalRecord{ID: change.GetID(), Description: change.String()}
+		record.IsDecided = true
+		return call.printResult(record, "%s is already removed", company)
+	}
+	return approveChange(ctx, session, call, change)
 }
 
 func newSetAddressCommand() *cobra.Command {

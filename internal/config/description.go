@@ -22,8 +22,9 @@ func ParseDescription(content []byte) (*wire.CompanyDescription, error) {
 	if member == nil || description.Keys == nil || description.Parameters == nil {
 		return nil, errors.New("member, keys and parameters are required")
 	}
-	if member.Standing != wire.Standing_STANDING_VOTER || member.RemovalSequence != 0 || member.ReplacedCompany != "" {
-		return nil, errors.New("member must not have standing, removal_sequence or replaced_company")
+	isVoter := member.Standing == wire.Standing_STANDING_VOTER && !member.IsExpelled
+	if !isVoter || member.RemovalSequence != 0 || member.ReplacedCompany != "" {
+		return nil, errors.New("member must not have standing, is_expelled, removal_sequence or replaced_company")
 	}
 	return description, errors.Join(CheckAddress(member.ClientAddress), CheckAddress(member.PeerAddress))
 }

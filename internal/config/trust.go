@@ -42,6 +42,7 @@ type trustMember struct {
 	IsCandidate     bool   `toml:"is_candidate,omitempty"`
 	ReplacedCompany string `toml:"replaced_company,omitempty"`
 	RemovalSequence uint64 `toml:"removal_sequence,omitempty"`
+	IsExpelled      bool   `toml:"is_expelled,omitempty"`
 	RootCertificate string `toml:"root_certificate,multiline"`
 }
 
@@ -89,6 +90,7 @@ func ParseTrust(content []byte) (*Trust, error) {
 				PeerAddress:     member.PeerAddress,
 				Standing:        member.getStanding(),
 				RemovalSequence: member.RemovalSequence,
+				IsExpelled:      member.IsExpelled,
 				ReplacedCompany: member.ReplacedCompany,
 			})
 		}
@@ -118,6 +120,7 @@ func (t *Trust) Encode() ([]byte, error) {
 			IsCandidate:     t.Members.IsCandidate(index),
 			ReplacedCompany: member.ReplacedCompany,
 			RemovalSequence: member.RemovalSequence,
+			IsExpelled:      member.IsExpelled,
 			RootCertificate: string(pki.EncodeChain(&wire.CertificateChain{Certificates: [][]byte{member.RootCertificate}})),
 		})
 	}

@@ -64,6 +64,10 @@ func (e *executor) executeApprove(record *wire.MembershipRecord, approve *wire.A
 	if len(encoded) > wire.MaxClusterChangeBytes || change.UnmarshalVTUnsafe(encoded) != nil || change.Kind == nil {
 		return wire.Code_CODE_INVALID
 	}
+	// No other encoding of an expulsion has one meaning in every revision.
+	if change.GetExpelMember() != "" && !bytes.Equal(wire.Encode(&change), approve.Change) {
+		return wire.Code_CODE_INVALID
+	}
 	if approve.DecisionCounter != record.DecisionCounter {
 		return wire.Code_CODE_CONFLICT
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -21,7 +20,7 @@ func newFixtureWithTwoSpares(t *testing.T) *fixture {
 
 func TestM9ExecutionRefusesSecondPendingReplacement(t *testing.T) {
 	for revision, expected := range map[rules.Revision]wire.Code{
-		rules.Base: wire.Code_CODE_APPROVAL_PENDING, rules.Current: wire.Code_CODE_CONFLICT,
+		rules.Base: wire.Code_CODE_APPROVAL_PENDING, rules.Revision4: wire.Code_CODE_CONFLICT,
 	} {
 		f := newFixtureWithTwoSpares(t)
 		f.rules = revision
@@ -36,21 +35,114 @@ func TestM9ExecutionRefusesSecondPendingReplacement(t *testing.T) {
 	}
 }
 
-// The approvals bypass the client's check, as those of v0.4.0 do.
-func TestM9ExecutionGivesNoEarlierListItsQuorumBack(t *testing.T) {
-	f := newFixtureWithTwoSpares(t)
-	firstList, lagging := f.getMembers(), []int{4, 5}
-	f.decide(buildAddition(f.Companies[7].BuildEntry(f.now)))
-	for _, member := range []int{7, 0, 1, 2, 3, 6, 0, 1, 2, 3, 6} { // Two installations prove that a voter has left.
+func buildExpulsion(company string) *wire.ClusterChange {
+	return &wire.ClusterChange{Kind: &wire.ClusterChange_ExpelMember{ExpelMember: company}}
+}
+
+// logMemberList has members log that they have started the current list.
+func (f *fixture) logMemberList(members ...int) {
+	f.Helper()
+	for _, member := range members {
 		f.requireResult(wire.Code_CODE_OK, f.signRotation(member))
 	}
-	require.Less(t, firstList.CountPossibleVoters(lagging, f.getMembers()), firstList.GetQuorumSize())
-	for _, member := range []int{0, 1, 2, 3, 6, 7} {
-		operator := f.Companies[member].Operator
-		f.executeBlock(f.signCommand(operator, f.buildApproval(operator, buildRemoval("org7"))))
+}
+
+func TestM11ExecutionGivesNoEarlierListItsQuorumBack(t *testing.T) {
+	f := newFixtureWithTwoSpares(t)
+	f.decide(buildAddition(f.Companies[7].BuildEntry(f.now)))
+	f.logMemberList(7)
+	f.requireApproval(wire.Code_CODE_VOTERS_LAGGING, f.owner, buildRemoval("org5"))
+	f.logMemberList(0, 1, 2, 3, 6)
+
+	// org5, org6, org7 and two Byzantine members would be five of the first seven.
+	f.requireApproval(wire.Code_CODE_VOTERS_LAGGING, f.owner, buildRemoval("org7"))
+	f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, f.owner, buildExpulsion("org7"))
+	f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, f.owner, buildAddition(f.Companies[8].BuildEntry(f.now)))
+	f.logMemberList(4)
+	// org5 may have sent votes that are still in transit to org6.
+	f.requireApproval(wire.Code_CODE_VOTERS_LAGGING, f.owner, buildRemoval("org7"))
+	f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, f.owner, buildRemoval("org6"))
+	f.logMemberList(5)
+	f.decide(buildRemoval("org7"))
+}
+
+func TestM11MemberWithNewRootGetsKeysOnceNoVoterLags(t *testing.T) {
+	f := newFixtureWithTwoSpares(t)
+	f.Companies[6] = pkitest.NewCluster(pkitest.Options{MemberCount: 7, Seed: 1}).Companies[6]
+	f.decide(buildRootReplacement(f.Companies[6].BuildEntry(f.now)))
+	f.logMemberList(0, 1, 2, 3, 4)
+	f.requireResult(wire.Code_CODE_VOTERS_LAGGING, f.signRotation(6))
+	f.logMemberList(5, 6)
+}
+
+func TestM11ReplicaLogsNoListThatHasNotStarted(t *testing.T) {
+	f := newFixtureWithTwoSpares(t)
+	active := f.issueSigningKey(1)
+	command := f.buildInstallKeys(active, f.issueSigningKey(1))
+	command.GetInstallKeys().MemberListVersion++
+	f.requireResult(wire.Code_CODE_CONFLICT, f.signCommand(active, command))
+}
+
+func TestM11ChangesAreSingleSteps(t *testing.T) {
+	f := newFixtureWithTwoSpares(t)
+	f.requireApproval(wire.Code_CODE_INVALID, f.owner, buildRemoval("org7")) // f would fall.
+	replacing := f.Companies[7].BuildEntry(f.now)
+	replacing.Member.ReplacedCompany = "org7"
+	f.requireApproval(wire.Code_CODE_INVALID, f.owner, buildAddition(replacing))
+
+	f.rules = rules.Revision4
+	f.requireApproval(wire.Code_CODE_INVALID, f.owner, buildExpulsion("org7"))
+	f.decide(buildAddition(replacing))
+	f.rules = rules.Current
+	f.requireResult(wire.Code_CODE_INVALID, f.signRotation(7))
+	f.requireApproval(wire.Code_CODE_CONFLICT, f.owner, buildAddition(f.Companies[8].BuildEntry(f.now)))
+	f.decide(buildRemoval("org8"))
+	f.decide(buildAddition(f.Companies[8].BuildEntry(f.now)))
+}
+
+func TestM11ExpelledMemberKeepsQuorumSizeUntilItReturnsOrIsRemoved(t *testing.T) {
+	f := newFixtureWithTwoSpares(t)
+	requireSizes := func(voterCount, size, quorumSize int) {
+		members := f.getMembers()
+		actual := []int{members.GetVoterCount(), members.GetSize(), members.GetQuorumSize()}
+		require.Equal(t, []int{voterCount, size, quorumSize}, actual)
 	}
-	voterCount := firstList.CountPossibleVoters(lagging, f.getMembers())
-	knownbugtest.ExpectFailure(t, `^"5" is not less than "5"`, func(t require.TestingT) {
-		require.Less(t, voterCount, firstList.GetQuorumSize())
-	})
+	f.decide(buildExpulsion("org7"))
+	requireSizes(6, 7, 5)
+	f.requireApproval(wire.Code_CODE_NOT_ADMITTED, f.Companies[6].Operator, buildExpulsion("org1"))
+	f.requireApproval(wire.Code_CODE_INVALID, f.owner, buildRemoval("org7"))
+	f.requireSuspend(wire.Code_CODE_OK, 5, &wire.Suspend{Member: 5})
+	f.requireSuspend(wire.Code_CODE_CONFLICT, 4, &wire.Suspend{Member: 4})
+	f.requireApproval(wire.Code_CODE_CONFLICT, f.owner, buildExpulsion("org5"))
+	f.decide(buildExpulsion("org6"))
+	f.requireApproval(wire.Code_CODE_INVALID, f.owner, buildExpulsion("org5"))
+
+	f.decide(buildAddition(f.Companies[6].BuildEntry(f.now)))
+	requireSizes(5, 7, 5)
+	f.logMemberList(6)
+	requireSizes(6, 7, 5)
+	f.decide(buildAddition(f.Companies[7].BuildEntry(f.now)))
+	f.logMemberList(7, 0, 1, 2, 3, 4, 6)
+	requireSizes(7, 8, 6)
+	f.decide(buildRemoval("org6"))
+	requireSizes(7, 7, 5)
+}
+
+// A removal followed by an expulsion is a removal to v0.5.0, and to every client that derives the list.
+func TestM11AmbiguousExpulsionIsRefused(t *testing.T) {
+	encoded := append(wire.Encode(buildRemoval("org7")), wire.Encode(buildExpulsion("org1"))...)
+	decoded, err := membership.DecodeChange(encoded)
+	require.NoError(t, err)
+	require.Equal(t, "org7", decoded.GetRemoveMember())
+	for revision, expected := range map[rules.Revision]wire.Code{
+		rules.Revision4: wire.Code_CODE_APPROVAL_PENDING, rules.Current: wire.Code_CODE_INVALID,
+	} {
+		f := newGovernanceFixture(t, 8)
+		f.rules = revision
+		command := f.buildApproval(f.owner, buildRemoval("org7"))
+		approve := command.GetApprove()
+		approve.Change = encoded
+		approve.Approval = f.getMembers().SignApproval(f.Genesis.ClusterID, encoded, f.owner.Credential)
+		f.requireResult(expected, f.signCommand(f.owner, command))
+	}
 }

@@ -127,6 +127,7 @@ func TestM9InvalidChangesFailAtTheirFirstApproval(t *testing.T) {
 
 func TestM9CandidateVotesFromItsFirstKeys(t *testing.T) {
 	f := newGovernanceFixture(t, 4)
+	f.rules = rules.Revision4 // Later ones replace no member in one step.
 	candidate := f.Companies[4]
 	entry := candidate.BuildEntry(f.now)
 	entry.Member.ReplacedCompany = "org2"
@@ -186,9 +187,9 @@ func TestM9NoChangeLeavesMoreThanFaultCountWithoutKeys(t *testing.T) {
 		f.requireSuspend(wire.Code_CODE_OK, member, &wire.Suspend{Member: uint32(member)})
 	}
 	otherRoots := pkitest.NewCluster(pkitest.Options{Seed: 1})
-	f.requireApproval(wire.Code_CODE_CONFLICT, f.owner, buildRemoval("org2"))
+	f.requireApproval(wire.Code_CODE_CONFLICT, f.owner, buildExpulsion("org2"))
 	f.requireApproval(wire.Code_CODE_CONFLICT, f.owner, buildRootReplacement(otherRoots.Companies[1].BuildEntry(f.now)))
-	f.decide(buildRemoval("org7"))
+	f.decide(buildExpulsion("org7"))
 	// Six voters tolerate one fault, which org6 is.
 	f.requireSuspend(wire.Code_CODE_CONFLICT, 4, &wire.Suspend{Member: 4})
 }
@@ -214,6 +215,7 @@ func TestM9ReplacedRootVouchesForNothing(t *testing.T) {
 	f.requireApproval(wire.Code_CODE_INVALID, f.owner, buildRootReplacement(previous.BuildEntry(f.now)))
 
 	f.Companies[1] = next
+	f.logMemberList(0, 2, 3)
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(1))
 	f.installDataKey(next.Operator, "org2/default")
 }

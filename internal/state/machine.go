@@ -187,14 +187,17 @@ func (m *Machine) GetEpoch(number uint64) (*membership.Epoch, error) {
 }
 
 // IsRotationRequested reports whether the member's company asked for fresh keys or has revoked a certificate
-// of the present ones, a revocation waits for them, or the present ones precede a revocation (M7).
+// of the present ones, a revocation waits for them, the present ones precede a revocation (M7), or the log does not
+// show yet that the member has left the earlier member lists (M11).
 func (m *Machine) IsRotationRequested(member int) (bool, error) {
 	return readLatest(m, func(state *stateView) (bool, error) {
 		members := state.loadMembership().GetMembers()
 		if member >= len(members) {
 			return false, nil // A candidate that has not executed its own addition yet.
 		}
-		return members[member].IsRotationRequested || members[member].HasDeferredRevocation ||
+		head := state.latest.head
+		isListUnlogged := head.Rules.Has(rules.ProtocolVersion3) && members[member].MemberListVersion < head.Epoch.Version
+		return isListUnlogged || members[member].IsRotationRequested || members[member].HasDeferredRevocation ||
 			state.hasRevokedSigningKey(member) || state.hasExposedKeys(member), nil
 	})
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -35,6 +36,9 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 	if err != nil {
 		return nil, wire.Code_CODE_INVALID
 	}
+	if code := e.checkSuccession(record, next); code != wire.Code_CODE_OK {
+		return nil, code
+	}
 	var installEntry func()
 	if entry != nil {
 		if installEntry = e.prepareEntry(next, entry); installEntry == nil {
@@ -48,7 +52,7 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 	}
 	keys := e.buildNextKeys(next)
 	// A promoted candidate installs its keys in the same command, so a promotion never adds to the count.
-	if len(step.Change) > 0 && countKeylessVoters(next, keys) > next.GetFaultCount() {
+	if len(step.Change) > 0 && countKeylessVoters(next, keys) > next.GetVoterFaultCount() {
 		return nil, wire.Code_CODE_CONFLICT
 	}
 	return func() {
@@ -65,6 +69,56 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 			e.admitCandidateReplica(next.FindMember(entry.Member.Name), true)
 		}
 	}, wire.Code_CODE_OK
+}
+
+// checkSuccession applies M11 to the step that leads to next.
+func (e *executor) checkSuccession(record *wire.MembershipRecord, next *membership.MemberList) wire.Code {
+	if !e.rules.Has(rules.ProtocolVersion3) {
+		return wire.Code_CODE_OK
+	}
+	if err := e.members.CheckSuccessor(next); errors.Is(err, membership.ErrPendingCandidate) {
+		return wire.Code_CODE_CONFLICT
+	} else if err != nil {
+		return wire.Code_CODE_INVALID
+	}
+	if e.members.RelaxesFaultBound(next) && e.canEarlierListMislead(record, next, nil) {
+		return wire.Code_CODE_VOTERS_LAGGING
+	}
+	return wire.Code_CODE_OK
+}
+
+// mustKeepCountingAsFaulty reports whether member has had no key since it got a new root, and the holder of its
+// previous root could mislead a lagging voter unless member goes on counting toward f (M11).
+func (e *executor) mustKeepCountingAsFaulty(record *wire.MembershipRecord, member int) bool {
+	if !e.rules.Has(rules.ProtocolVersion3) || !e.members.IsVoter(member) || membership.CanVote(e.keys[member]) {
+		return false
+	}
+	return e.canEarlierListMislead(record, e.members, func(earlier *membership.MemberList) bool {
+		return earlier.IsVoter(member) && earlier.IsVoterEnded(member, e.members)
+	})
+}
+
+// canEarlierListMislead applies MemberList.CanMislead to each earlier list that isAffected selects, or to all.
+func (e *executor) canEarlierListMislead(
+	record *wire.MembershipRecord, later *membership.MemberList, isAffected func(*membership.MemberList) bool,
+) bool {
+	firstVersion := e.members.Version
+	for _, member := range e.members.GetVoters() {
+		firstVersion = min(firstVersion, record.Members[member].MemberListVersion)
+	}
+	return slices.ContainsFunc(e.members.EarlierDigests[firstVersion:], func(digest []byte) bool {
+		encoded := e.getBytes(buildKey(tableMemberList, digest))
+		if encoded == nil { // It is that of the cluster from before a restore.
+			return false
+		}
+		earlier, err := membership.DecodeMemberList(encoded)
+		if err != nil {
+			e.setError(err)
+			return true
+		}
+		hasLeft := func(member int) bool { return record.Members[member].MemberListVersion > earlier.Version }
+		return (isAffected == nil || isAffected(earlier)) && earlier.CanMislead(later, hasLeft)
+	})
 }
 
 // prepareEntry returns the function that installs a company's wrapping keys, or nil if they are not

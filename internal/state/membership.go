@@ -137,7 +137,7 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	if keys.IsSuspended {
 		return wire.Code_CODE_DENIED
 	}
-	if install.Generation != keys.Generation {
+	if install.Generation != keys.Generation || install.MemberListVersion > e.epoch.Version {
 		return wire.Code_CODE_CONFLICT
 	}
 	standby, err := e.getChainVerifier().VerifyChain(install.StandbyChain, e.getTime(), signerRoles...)
@@ -158,6 +158,10 @@ func (e *executor) executeInstallKeys(record *wire.MembershipRecord, install *wi
 	answersRevocation := len(keys.StandbyKey) == 0
 	if !answersRevocation && !e.takeEpochToken(record) {
 		return wire.Code_CODE_RATE_LIMITED
+	}
+	status.MemberListVersion = max(status.MemberListVersion, install.MemberListVersion)
+	if e.mustKeepCountingAsFaulty(record, member) {
+		return wire.Code_CODE_VOTERS_LAGGING
 	}
 	if e.members.IsCandidate(member) {
 		if code := e.promoteCandidate(record, member); code != wire.Code_CODE_OK {
@@ -256,7 +260,7 @@ func (e *executor) applySuspension(record *wire.MembershipRecord, member int) wi
 		return wire.Code_CODE_OK
 	}
 	// A member whose suspension was lifted cannot vote either, until it installs keys.
-	if isSuspended && membership.CanVote(keys) && countKeylessVoters(e.members, e.keys) >= e.members.GetFaultCount() {
+	if isSuspended && membership.CanVote(keys) && countKeylessVoters(e.members, e.keys) >= e.members.GetVoterFaultCount() {
 		return wire.Code_CODE_CONFLICT
 	}
 	if !e.takeEpochToken(record) {

@@ -29,9 +29,11 @@ func (f *fixture) getKeys(member int) *wire.MemberKeys { return f.machine.GetHea
 
 func (f *fixture) buildInstallKeys(active, standby pkitest.Key) *wire.MembershipCommand {
 	return &wire.MembershipCommand{Kind: &wire.MembershipCommand_InstallKeys{InstallKeys: &wire.InstallKeys{
-		Generation:   f.getKeys(active.Identity.Member).Generation,
-		StandbyChain: standby.Chain,
-		StandbyProof: standby.Signer.Sign(operation.BuildStandbyProofBytes(f.Genesis.ClusterID, active.Identity.PublicKey)),
+		Generation:        f.getKeys(active.Identity.Member).Generation,
+		StandbyChain:      standby.Chain,
+		MemberListVersion: f.getMembers().Version,
+		StandbyProof: standby.Signer.Sign(
+			operation.BuildStandbyProofBytes(f.Genesis.ClusterID, active.Identity.PublicKey)),
 	}}}
 }
 

@@ -37,7 +37,9 @@ func restoreWithRemovedOwner(t *testing.T, revision rules.Revision) *fixture {
 		})
 	}
 	genesis, epoch := *f.Genesis, *f.Genesis.Epoch
+	f.rules = min(revision, rules.Revision4) // Later ones first expel one of six.
 	f.decide(buildRemoval("org6"))
+	f.rules = revision
 	f.executeBlock()
 	latest, err := f.machine.GetEpoch(1)
 	require.NoError(t, err)
@@ -70,7 +72,7 @@ func TestRestoreHoldsGrantOfReturnedCompanyInNamespaceOfRemovedOne(t *testing.T)
 
 func TestReturnedOwnerClearsHoldsAndKeepsItsEarlierCertificates(t *testing.T) {
 	const member = 5
-	f := restoreWithRemovedOwner(t, rules.Current)
+	f := restoreWithRemovedOwner(t, rules.Revision4) // Later ones have one candidate at a time.
 	f.decide(buildAddition(f.Companies[member].BuildEntry(f.now)))
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(member))
 	listHolds := func() []*wire.Hold {

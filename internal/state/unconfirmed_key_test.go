@@ -35,7 +35,8 @@ func TestUpgradeMarksWrappingKeyThatMayHaveBeenReinstated(t *testing.T) {
 	require.True(t, isUnconfirmed("org4"), "after a return that follows the upgrade")
 	company := f.Companies[4]
 	f.requireWrite(wire.Code_CODE_OK, company.Operator, buildRevokeFingerprint(wire.Digest{1}))
-	f.decide(buildRemoval("org5"))
+	f.decide(buildExpulsion("org5"))
+	f.logMemberList(f.getMembers().GetVoters()...)
 	f.readmitCompany(company.BuildEntry(f.now))
 	require.True(t, isUnconfirmed("org5"))
 	f.requireWrite(wire.Code_CODE_OK, company.Operator, wrapPublish(&wire.PublishWrappingKeys{IssuerKey: f.certifyWrappingKey(company, pki.RoleIssuer)}))

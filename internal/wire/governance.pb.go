@@ -32,6 +32,7 @@ type ClusterChange struct {
 	//	*ClusterChange_ReplaceRoot
 	//	*ClusterChange_ProtocolVersion
 	//	*ClusterChange_SetQuota
+	//	*ClusterChange_ExpelMember
 	Kind          isClusterChange_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +129,15 @@ func (x *ClusterChange) GetSetQuota() *SetQuota {
 	return nil
 }
 
+func (x *ClusterChange) GetExpelMember() string {
+	if x != nil {
+		if x, ok := x.Kind.(*ClusterChange_ExpelMember); ok {
+			return x.ExpelMember
+		}
+	}
+	return ""
+}
+
 type isClusterChange_Kind interface {
 	isClusterChange_Kind()
 }
@@ -159,6 +169,10 @@ type ClusterChange_SetQuota struct {
 	SetQuota *SetQuota `protobuf:"bytes,6,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
 
+type ClusterChange_ExpelMember struct {
+	ExpelMember string `protobuf:"bytes,7,opt,name=expel_member,json=expelMember,proto3,oneof"` // As remove_member, but it sets is_expelled.
+}
+
 func (*ClusterChange_AddMember) isClusterChange_Kind() {}
 
 func (*ClusterChange_RemoveMember) isClusterChange_Kind() {}
@@ -170,6 +184,8 @@ func (*ClusterChange_ReplaceRoot) isClusterChange_Kind() {}
 func (*ClusterChange_ProtocolVersion) isClusterChange_Kind() {}
 
 func (*ClusterChange_SetQuota) isClusterChange_Kind() {}
+
+func (*ClusterChange_ExpelMember) isClusterChange_Kind() {}
 
 // CompanyEntry is a member with wrapping keys that are certified under its root.
 type CompanyEntry struct {
@@ -597,7 +613,7 @@ var File_heptad_v1_governance_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_governance_proto_rawDesc = "" +
 	"\n" +
-	"\x1aheptad/v1/governance.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/quota.proto\"\xd1\x02\n" +
+	"\x1aheptad/v1/governance.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/quota.proto\"\xf6\x02\n" +
 	"\rClusterChange\x128\n" +
 	"\n" +
 	"add_member\x18\x01 \x01(\v2\x17.heptad.v1.CompanyEntryH\x00R\taddMember\x12%\n" +
@@ -605,7 +621,8 @@ const file_heptad_v1_governance_proto_rawDesc = "" +
 	"\rset_addresses\x18\x03 \x01(\v2\x11.heptad.v1.MemberH\x00R\fsetAddresses\x12<\n" +
 	"\freplace_root\x18\x04 \x01(\v2\x17.heptad.v1.CompanyEntryH\x00R\vreplaceRoot\x12+\n" +
 	"\x10protocol_version\x18\x05 \x01(\rH\x00R\x0fprotocolVersion\x122\n" +
-	"\tset_quota\x18\x06 \x01(\v2\x13.heptad.v1.SetQuotaH\x00R\bsetQuotaB\x06\n" +
+	"\tset_quota\x18\x06 \x01(\v2\x13.heptad.v1.SetQuotaH\x00R\bsetQuota\x12#\n" +
+	"\fexpel_member\x18\a \x01(\tH\x00R\vexpelMemberB\x06\n" +
 	"\x04kind\"\xcd\x01\n" +
 	"\fCompanyEntry\x12)\n" +
 	"\x06member\x18\x01 \x01(\v2\x11.heptad.v1.MemberR\x06member\x12F\n" +
@@ -698,6 +715,7 @@ func file_heptad_v1_governance_proto_init() {
 		(*ClusterChange_ReplaceRoot)(nil),
 		(*ClusterChange_ProtocolVersion)(nil),
 		(*ClusterChange_SetQuota)(nil),
+		(*ClusterChange_ExpelMember)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -93,6 +93,15 @@ func (m *ClusterChange_SetQuota) CloneVT() isClusterChange_Kind {
 	return r
 }
 
+func (m *ClusterChange_ExpelMember) CloneVT() isClusterChange_Kind {
+	if m == nil {
+		return (*ClusterChange_ExpelMember)(nil)
+	}
+	r := new(ClusterChange_ExpelMember)
+	r.ExpelMember = m.ExpelMember
+	return r
+}
+
 func (m *CompanyEntry) CloneVT() *CompanyEntry {
 	if m == nil {
 		return (*CompanyEntry)(nil)
@@ -411,6 +420,23 @@ func (this *ClusterChange_SetQuota) EqualVT(thatIface isClusterChange_Kind) bool
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *ClusterChange_ExpelMember) EqualVT(thatIface isClusterChange_Kind) bool {
+	that, ok := thatIface.(*ClusterChange_ExpelMember)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ExpelMember != that.ExpelMember {
+		return false
 	}
 	return true
 }
@@ -757,6 +783,20 @@ func (m *ClusterChange_SetQuota) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i--
 		dAtA[i] = 0x32
 	}
+	return len(dAtA) - i, nil
+}
+func (m *ClusterChange_ExpelMember) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ClusterChange_ExpelMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.ExpelMember)
+	copy(dAtA[i:], m.ExpelMember)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExpelMember)))
+	i--
+	dAtA[i] = 0x3a
 	return len(dAtA) - i, nil
 }
 func (m *CompanyEntry) MarshalVT() (dAtA []byte, err error) {
@@ -1232,6 +1272,16 @@ func (m *ClusterChange_SetQuota) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *ClusterChange_ExpelMember) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.ExpelMember)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *CompanyEntry) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1623,6 +1673,38 @@ func (m *ClusterChange) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Kind = &ClusterChange_SetQuota{SetQuota: v}
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpelMember", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &ClusterChange_ExpelMember{ExpelMember: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -2841,6 +2923,42 @@ func (m *ClusterChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Kind = &ClusterChange_SetQuota{SetQuota: v}
 			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpelMember", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Kind = &ClusterChange_ExpelMember{ExpelMember: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

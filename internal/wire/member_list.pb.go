@@ -83,7 +83,8 @@ type Member struct {
 	PeerAddress     string                 `protobuf:"bytes,5,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Standing        Standing               `protobuf:"varint,6,opt,name=standing,proto3,enum=heptad.v1.Standing" json:"standing,omitempty"`
 	RemovalSequence uint64                 `protobuf:"varint,7,opt,name=removal_sequence,json=removalSequence,proto3" json:"removal_sequence,omitempty"` // The barrier that removed it, if it is removed.
-	ReplacedCompany string                 `protobuf:"bytes,8,opt,name=replaced_company,json=replacedCompany,proto3" json:"replaced_company,omitempty"`  // Of a candidate: the voter that its promotion removes.
+	ReplacedCompany string                 `protobuf:"bytes,8,opt,name=replaced_company,json=replacedCompany,proto3" json:"replaced_company,omitempty"`  // Before rules revision 5, of a candidate: the voter that its promotion removes.
+	IsExpelled      bool                   `protobuf:"varint,9,opt,name=is_expelled,json=isExpelled,proto3" json:"is_expelled,omitempty"`                // It is no voter, but still counts in n, and as one of the f faulty members (M11).
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *Member) GetReplacedCompany() string {
 		return x.ReplacedCompany
 	}
 	return ""
+}
+
+func (x *Member) GetIsExpelled() bool {
+	if x != nil {
+		return x.IsExpelled
+	}
+	return false
 }
 
 // MemberList is identified by the digest of its encoding. A member's index is its position here.
@@ -1167,7 +1175,7 @@ var File_heptad_v1_member_list_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"\n" +
-	"\x1bheptad/v1/member_list.proto\x12\theptad.v1\"\xbb\x02\n" +
+	"\x1bheptad/v1/member_list.proto\x12\theptad.v1\"\xdc\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\ftrust_domain\x18\x02 \x01(\tR\vtrustDomain\x12)\n" +
@@ -1176,7 +1184,9 @@ const file_heptad_v1_member_list_proto_rawDesc = "" +
 	"\fpeer_address\x18\x05 \x01(\tR\vpeerAddress\x12/\n" +
 	"\bstanding\x18\x06 \x01(\x0e2\x13.heptad.v1.StandingR\bstanding\x12)\n" +
 	"\x10removal_sequence\x18\a \x01(\x04R\x0fremovalSequence\x12)\n" +
-	"\x10replaced_company\x18\b \x01(\tR\x0freplacedCompany\"\xa3\x01\n" +
+	"\x10replaced_company\x18\b \x01(\tR\x0freplacedCompany\x12\x1f\n" +
+	"\vis_expelled\x18\t \x01(\bR\n" +
+	"isExpelled\"\xa3\x01\n" +
 	"\n" +
 	"MemberList\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12+\n" +

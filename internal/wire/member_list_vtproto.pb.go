@@ -32,6 +32,7 @@ func (m *Member) CloneVT() *Member {
 	r.Standing = m.Standing
 	r.RemovalSequence = m.RemovalSequence
 	r.ReplacedCompany = m.ReplacedCompany
+	r.IsExpelled = m.IsExpelled
 	if rhs := m.RootCertificate; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -490,6 +491,9 @@ func (this *Member) EqualVT(that *Member) bool {
 		return false
 	}
 	if this.ReplacedCompany != that.ReplacedCompany {
+		return false
+	}
+	if this.IsExpelled != that.IsExpelled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1021,6 +1025,16 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsExpelled {
+		i--
+		if m.IsExpelled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.ReplacedCompany) > 0 {
 		i -= len(m.ReplacedCompany)
@@ -2015,6 +2029,9 @@ func (m *Member) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsExpelled {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2651,6 +2668,26 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplacedCompany = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpelled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpelled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5360,6 +5397,26 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplacedCompany = stringValue
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsExpelled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsExpelled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,6 +52,7 @@ const (
 	Code_CODE_TOO_MANY_RETAINED_VERSIONS Code = 45
 	Code_CODE_TOO_MANY_METADATA_ENTRIES  Code = 46
 	Code_CODE_TOO_MANY_PROPOSALS         Code = 47
+	Code_CODE_VOTERS_LAGGING             Code = 48 // Too many voters have not left an earlier member list (M11).
 	Code_CODE_TOO_MANY_REVOCATIONS       Code = 60
 	Code_CODE_SCOPE_NOT_EMPTY            Code = 100 // The scope to delete has a key or a grant.
 )
@@ -84,6 +85,7 @@ var (
 		45:  "CODE_TOO_MANY_RETAINED_VERSIONS",
 		46:  "CODE_TOO_MANY_METADATA_ENTRIES",
 		47:  "CODE_TOO_MANY_PROPOSALS",
+		48:  "CODE_VOTERS_LAGGING",
 		60:  "CODE_TOO_MANY_REVOCATIONS",
 		100: "CODE_SCOPE_NOT_EMPTY",
 	}
@@ -113,6 +115,7 @@ var (
 		"CODE_TOO_MANY_RETAINED_VERSIONS": 45,
 		"CODE_TOO_MANY_METADATA_ENTRIES":  46,
 		"CODE_TOO_MANY_PROPOSALS":         47,
+		"CODE_VOTERS_LAGGING":             48,
 		"CODE_TOO_MANY_REVOCATIONS":       60,
 		"CODE_SCOPE_NOT_EMPTY":            100,
 	}
@@ -2336,12 +2339,13 @@ func (*MembershipCommand_Withdraw) isMembershipCommand_Kind() {}
 // InstallKeys replaces both signing keys of a member (M5). The new active key signs the request,
 // and its chain is the request's signer_chain.
 type InstallKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // The member's current key generation.
-	StandbyChain  *CertificateChain      `protobuf:"bytes,2,opt,name=standby_chain,json=standbyChain,proto3" json:"standby_chain,omitempty"`
-	StandbyProof  []byte                 `protobuf:"bytes,3,opt,name=standby_proof,json=standbyProof,proto3" json:"standby_proof,omitempty"` // Proof of possession of the standby key.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Generation        uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // The member's current key generation.
+	StandbyChain      *CertificateChain      `protobuf:"bytes,2,opt,name=standby_chain,json=standbyChain,proto3" json:"standby_chain,omitempty"`
+	StandbyProof      []byte                 `protobuf:"bytes,3,opt,name=standby_proof,json=standbyProof,proto3" json:"standby_proof,omitempty"`                   // Proof of possession of the standby key.
+	MemberListVersion uint64                 `protobuf:"varint,4,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // The replica has started this list, and so has left all earlier ones (M11).
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *InstallKeys) Reset() {
@@ -2393,6 +2397,13 @@ func (x *InstallKeys) GetStandbyProof() []byte {
 		return x.StandbyProof
 	}
 	return nil
+}
+
+func (x *InstallKeys) GetMemberListVersion() uint64 {
+	if x != nil {
+		return x.MemberListVersion
+	}
+	return 0
 }
 
 // RevokeKey revokes one signing key of any member (M6). CODE_OK also if the key is already retired,
@@ -2731,13 +2742,14 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\aapprove\x18\n" +
 	" \x01(\v2\x12.heptad.v1.ApproveH\x00R\aapprove\x128\n" +
 	"\bwithdraw\x18\v \x01(\v2\x1a.heptad.v1.PendingApprovalH\x00R\bwithdrawB\x06\n" +
-	"\x04kind\"\x94\x01\n" +
+	"\x04kind\"\xc4\x01\n" +
 	"\vInstallKeys\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12@\n" +
 	"\rstandby_chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\fstandbyChain\x12#\n" +
-	"\rstandby_proof\x18\x03 \x01(\fR\fstandbyProof\"i\n" +
+	"\rstandby_proof\x18\x03 \x01(\fR\fstandbyProof\x12.\n" +
+	"\x13member_list_version\x18\x04 \x01(\x04R\x11memberListVersion\"i\n" +
 	"\tRevokeKey\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x1d\n" +
 	"\n" +
@@ -2747,7 +2759,7 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x06member\x18\x01 \x01(\rR\x06member\x12\x17\n" +
 	"\ais_lift\x18\x02 \x01(\bR\x06isLift\x12)\n" +
 	"\x10decision_counter\x18\x03 \x01(\x04R\x0fdecisionCounter\"\x11\n" +
-	"\x0fRequestRotation*\xb6\x05\n" +
+	"\x0fRequestRotation*\xcf\x05\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aCODE_OK\x10\x01\x12\x12\n" +
@@ -2774,7 +2786,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x1fCODE_TOO_MANY_SELECTED_VERSIONS\x10,\x12#\n" +
 	"\x1fCODE_TOO_MANY_RETAINED_VERSIONS\x10-\x12\"\n" +
 	"\x1eCODE_TOO_MANY_METADATA_ENTRIES\x10.\x12\x1b\n" +
-	"\x17CODE_TOO_MANY_PROPOSALS\x10/\x12\x1d\n" +
+	"\x17CODE_TOO_MANY_PROPOSALS\x10/\x12\x17\n" +
+	"\x13CODE_VOTERS_LAGGING\x100\x12\x1d\n" +
 	"\x19CODE_TOO_MANY_REVOCATIONS\x10<\x12\x18\n" +
 	"\x14CODE_SCOPE_NOT_EMPTY\x10dB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 

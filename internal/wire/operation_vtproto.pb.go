@@ -912,6 +912,7 @@ func (m *InstallKeys) CloneVT() *InstallKeys {
 	r := new(InstallKeys)
 	r.Generation = m.Generation
 	r.StandbyChain = m.StandbyChain.CloneVT()
+	r.MemberListVersion = m.MemberListVersion
 	if rhs := m.StandbyProof; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2534,6 +2535,9 @@ func (this *InstallKeys) EqualVT(that *InstallKeys) bool {
 		return false
 	}
 	if string(this.StandbyProof) != string(that.StandbyProof) {
+		return false
+	}
+	if this.MemberListVersion != that.MemberListVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4745,6 +4749,11 @@ func (m *InstallKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MemberListVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberListVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.StandbyProof) > 0 {
 		i -= len(m.StandbyProof)
 		copy(dAtA[i:], m.StandbyProof)
@@ -5852,6 +5861,9 @@ func (m *InstallKeys) SizeVT() (n int) {
 	l = len(m.StandbyProof)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MemberListVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberListVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10771,6 +10783,25 @@ func (m *InstallKeys) UnmarshalVT(dAtA []byte) error {
 				m.StandbyProof = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
+			}
+			m.MemberListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16026,6 +16057,25 @@ func (m *InstallKeys) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StandbyProof = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
+			}
+			m.MemberListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

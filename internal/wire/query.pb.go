@@ -3448,6 +3448,7 @@ type MemberState struct {
 	HasDeferredRevocation   bool                   `protobuf:"varint,3,opt,name=has_deferred_revocation,json=hasDeferredRevocation,proto3" json:"has_deferred_revocation,omitempty"` // An alarm (M7).
 	IsSuspendedByOwner      bool                   `protobuf:"varint,4,opt,name=is_suspended_by_owner,json=isSuspendedByOwner,proto3" json:"is_suspended_by_owner,omitempty"`
 	IsSuspendedByApproval   bool                   `protobuf:"varint,5,opt,name=is_suspended_by_approval,json=isSuspendedByApproval,proto3" json:"is_suspended_by_approval,omitempty"`
+	MemberListVersion       uint64                 `protobuf:"varint,6,opt,name=member_list_version,json=memberListVersion,proto3" json:"member_list_version,omitempty"` // From its last InstallKeys.
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -3522,6 +3523,13 @@ func (x *MemberState) GetIsSuspendedByApproval() bool {
 		return x.IsSuspendedByApproval
 	}
 	return false
+}
+
+func (x *MemberState) GetMemberListVersion() uint64 {
+	if x != nil {
+		return x.MemberListVersion
+	}
+	return 0
 }
 
 // WrappingKeysQuery reads a company's wrapping keys.
@@ -4030,14 +4038,15 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\amembers\x18\x03 \x03(\v2\x16.heptad.v1.MemberStateR\amembers\x128\n" +
 	"\tapprovals\x18\x04 \x03(\v2\x1a.heptad.v1.PendingApprovalR\tapprovals\x12)\n" +
 	"\x10protocol_version\x18\n" +
-	" \x01(\rR\x0fprotocolVersion\"\xd3\x02\n" +
+	" \x01(\rR\x0fprotocolVersion\"\x83\x03\n" +
 	"\vMemberState\x12;\n" +
 	"\x1acheckpoint_requested_at_ns\x18< \x01(\x03R\x17checkpointRequestedAtNs\x12/\n" +
 	"\x14keys_installed_at_ns\x18\x01 \x01(\x03R\x11keysInstalledAtNs\x122\n" +
 	"\x15is_rotation_requested\x18\x02 \x01(\bR\x13isRotationRequested\x126\n" +
 	"\x17has_deferred_revocation\x18\x03 \x01(\bR\x15hasDeferredRevocation\x121\n" +
 	"\x15is_suspended_by_owner\x18\x04 \x01(\bR\x12isSuspendedByOwner\x127\n" +
-	"\x18is_suspended_by_approval\x18\x05 \x01(\bR\x15isSuspendedByApproval\"3\n" +
+	"\x18is_suspended_by_approval\x18\x05 \x01(\bR\x15isSuspendedByApproval\x12.\n" +
+	"\x13member_list_version\x18\x06 \x01(\x04R\x11memberListVersion\"3\n" +
 	"\x11WrappingKeysQuery\x12\x18\n" +
 	"\acompany\x18\x01 \x01(\tR\acompanyJ\x04\b\x02\x10\x03\"F\n" +
 	"\x11WorkloadListQuery\x12\x1b\n" +

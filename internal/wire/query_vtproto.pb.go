@@ -1304,6 +1304,7 @@ func (m *MemberState) CloneVT() *MemberState {
 	r.HasDeferredRevocation = m.HasDeferredRevocation
 	r.IsSuspendedByOwner = m.IsSuspendedByOwner
 	r.IsSuspendedByApproval = m.IsSuspendedByApproval
+	r.MemberListVersion = m.MemberListVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3496,6 +3497,9 @@ func (this *MemberState) EqualVT(that *MemberState) bool {
 		return false
 	}
 	if this.IsSuspendedByApproval != that.IsSuspendedByApproval {
+		return false
+	}
+	if this.MemberListVersion != that.MemberListVersion {
 		return false
 	}
 	if this.CheckpointRequestedAtNs != that.CheckpointRequestedAtNs {
@@ -6916,6 +6920,11 @@ func (m *MemberState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.MemberListVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemberListVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsSuspendedByApproval {
 		i--
 		if m.IsSuspendedByApproval {
@@ -8524,6 +8533,9 @@ func (m *MemberState) SizeVT() (n int) {
 	}
 	if m.IsSuspendedByApproval {
 		n += 2
+	}
+	if m.MemberListVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemberListVersion))
 	}
 	if m.CheckpointRequestedAtNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckpointRequestedAtNs))
@@ -16833,6 +16845,25 @@ func (m *MemberState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuspendedByApproval = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
+			}
+			m.MemberListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointRequestedAtNs", wireType)
@@ -25548,6 +25579,25 @@ func (m *MemberState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuspendedByApproval = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemberListVersion", wireType)
+			}
+			m.MemberListVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemberListVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointRequestedAtNs", wireType)

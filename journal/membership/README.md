@@ -43,3 +43,4 @@ Epochs, key rotation, suspension and changes of the member list. [The main index
 | [2016-absent-candidate-hid-its-voter](2016-absent-candidate-hid-its-voter.md) | A candidate that never starts hid the voter that it replaces (`fix9-1`) |
 | [2017-candidate-with-a-stale-head](2017-candidate-with-a-stale-head.md) | A candidate that had been cut off compared the voters with its stale head (`fix11-1`) |
 | [2019-rotations-starved-a-candidate](2019-rotations-starved-a-candidate.md) | Frequent rotations starved a candidate (seeds 3200009006, 3200019131 and 3200021408) |
+| [2202-succession-in-execution](2202-succession-in-execution.md) | Execution enforces the succession of member lists, and a model refuted counting |

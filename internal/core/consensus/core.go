@@ -224,9 +224,7 @@ func (c *Core) GetEpoch() *membership.Epoch { return c.epoch }
 func (c *Core) GetMembers() *membership.MemberList { return c.members }
 
 // GetConfirmationSize returns how many members must state a block, a checkpoint or a later member list (C1).
-func (c *Core) GetConfirmationSize() int {
-	return c.members.GetConfirmationSizeSince(c.epoch.MemberList)
-}
+func (c *Core) GetConfirmationSize() int { return c.members.GetConfirmationSize() }
 
 // GetView returns the view that the replica has entered.
 func (c *Core) GetView() uint64 { return c.voting.view }

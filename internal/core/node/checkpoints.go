@@ -159,7 +159,7 @@ func (n *Node) checkStateDigests() {
 				}
 			}
 		}
-		if threshold := n.getContradictionThreshold(); contradictionCount >= threshold {
+		if threshold := n.members.GetConfirmationSize(); contradictionCount >= threshold {
 			cause := ErrStateDiverged
 			if laterListCount >= threshold { // A Byzantine member alone must not decide that the disk is moved aside.
 				cause = ErrForked

@@ -21,14 +21,6 @@ var ErrForked = errors.New("the replica has executed blocks that the current mem
 // neither votes nor answers.
 func (n *Node) hasSupersededList() bool { return n.getEpoch().Version < n.members.Version }
 
-// getContradictionThreshold returns how many members must contradict this replica's log or state. That is f+1 among
-// 3f+1 voters. A lagging replica may know only a smaller list than the cluster's, whose f is lower, so it takes q-f
-// of the larger of its two lists.
-func (n *Node) getContradictionThreshold() int {
-	started := n.getEpoch()
-	return max(started.GetQuorumSize()-started.GetFaultCount(), n.members.GetQuorumSize()-n.members.GetFaultCount())
-}
-
 // queryFork asks for the last block that both this replica and a correct member have executed.
 func (n *Node) queryFork() {
 	sequence := min(n.execution.head.Sequence, n.fetcher.GetConfirmedSequence())
@@ -52,7 +44,7 @@ func (n *Node) checkExecutedAnswer(member int, answer *wire.BlockReference) {
 			contradictionCount++
 		}
 	}
-	if contradictionCount >= n.getContradictionThreshold() {
+	if contradictionCount >= n.members.GetConfirmationSize() {
 		n.fail(fmt.Errorf("%w: sequence=%d digest=%s", ErrForked, answer.GetSequence(), digest))
 	}
 }

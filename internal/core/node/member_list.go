@@ -68,7 +68,7 @@ func (n *Node) handleListStatement(member int, statement listStatement) {
 			statements[index] = quorum.MemberListStatement{Members: other.listStatement.next, NotAfter: other.binding.NotAfter}
 		}
 	}
-	chosen := quorum.ChooseMemberListSince(n.getEpoch().MemberList, n.members, statements, n.clock.GetWallTime())
+	chosen := quorum.ChooseMemberList(n.members, statements, n.clock.GetWallTime())
 	if chosen != n.members {
 		n.core.SetTrustedMembers(chosen)
 		n.confirmedListVersion = chosen.Version

@@ -102,8 +102,6 @@ type Node struct {
 
 	// members is the list that peers is laid out for.
 	members *membership.MemberList
-	// promotion is a cache, which may be nil or outdated.
-	promotion *promotionLists
 	// memberListSteps leads to the member list of the started epoch.
 	memberListSteps []*wire.MemberListStep
 	// confirmedListVersion is that of the latest member list that is known to have committed a block.

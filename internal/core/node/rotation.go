@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -171,7 +172,7 @@ func (n *Node) rotateKeys() {
 	isInstallable := keys.pending != nil && keys.pending.Active.Generation == generation+1 && n.isInstallable(&keys.pending.Active) &&
 		(futureKey == nil || keys.pending.Active.NotAfter.Before(futureKey.NotAfter)) // Else a slow own clock would rotate without end.
 	if isInstallable {
-		if (n.recovery.isRecovering && !n.hasVotingQuorum()) || n.isPromotionPremature() {
+		if (n.recovery.isRecovering && !n.hasVotingQuorum()) || n.mustAwaitProtocolSwitch() {
 			return
 		}
 		// A repeat is useful only if the cluster has ordered something since the last one.
@@ -193,6 +194,16 @@ func (n *Node) rotateKeys() {
 		}
 		n.effects.KeyRequest = &KeyRequest{Generation: generation + 1, EpochClaim: n.getEpoch().BuildClaim()}
 	}
+}
+
+// mustAwaitProtocolSwitch reports that this replica is a candidate whose promotion would replace a voter or raise f,
+// under rules whose execution does not check that (M11).
+func (n *Node) mustAwaitProtocolSwitch() bool {
+	if !n.members.IsCandidate(n.self) || n.execution.head.Rules.Has(rules.ProtocolVersion3) {
+		return false
+	}
+	raisesFaultCount := membership.ComputeFaultCount(n.members.GetSize()+1) > n.members.GetFaultCount()
+	return raisesFaultCount || n.members.Members[n.self].ReplacedCompany != ""
 }
 
 // discardUnsubmittedKeys erases a pair whose need has ended, because a thief of the disk could install it.
@@ -227,9 +238,10 @@ func (n *Node) submitInstallKeys(generation uint64) {
 	active, standby := n.keys.pending.Active, n.keys.pending.Standby
 	publicKey := active.Signer.GetPublicKey()
 	command := &wire.MembershipCommand{Kind: &wire.MembershipCommand_InstallKeys{InstallKeys: &wire.InstallKeys{
-		Generation:   generation,
-		StandbyChain: standby.Chain,
-		StandbyProof: standby.Signer.Sign(operation.BuildStandbyProofBytes(n.genesis.ClusterID, publicKey)),
+		Generation:        generation,
+		MemberListVersion: n.getEpoch().Version,
+		StandbyChain:      standby.Chain,
+		StandbyProof:      standby.Signer.Sign(operation.BuildStandbyProofBytes(n.genesis.ClusterID, publicKey)),
 	}}}
 	request := operation.SignRequest(n.genesis.ClusterID, active.Signer, &wire.RequestBody{
 		SignerChain:       active.Chain,

@@ -80,9 +80,12 @@ func listWriteTargets(block *operation.Block, members *membership.MemberList) (t
 func getCommandTarget(
 	command *wire.MembershipCommand, body *wire.RequestBody, members *membership.MemberList,
 ) (target writeTarget, isVisible bool) {
-	var change wire.ClusterChange
-	_ = wire.DecodeBounded(command.GetApprove().GetChange(), &change) // Execution rejects what does not decode.
-	excludedCompany := cmp.Or(change.GetRemoveMember(), change.GetReplaceRoot().GetMember().GetName())
+	var change *wire.ClusterChange
+	if encoded := command.GetApprove().GetChange(); len(encoded) <= wire.MaxClusterChangeBytes {
+		change, _ = membership.DecodeChange(encoded) // Execution rejects what does not decode.
+	}
+	excludedCompany := cmp.Or(change.GetRemoveMember(), change.GetExpelMember(),
+		change.GetReplaceRoot().GetMember().GetName())
 	if command.GetInstallKeys() != nil {
 		isCandidate := func(member *wire.Member) bool { return member.Standing == wire.Standing_STANDING_CANDIDATE }
 		if !slices.ContainsFunc(members.Members, isCandidate) {

@@ -33,6 +33,7 @@ type MemberList struct {
 	Digest         wire.Digest
 	roots          []memberRoot
 	voters         []int
+	expelledCount  int
 	// hasOriginalRules is set only in the result of WithOriginalRules.
 	hasOriginalRules bool
 	// allowsAnyKeyUsage is set only in the results of WithAnyKeyUsage and WithOriginalRules.
@@ -108,20 +109,41 @@ func DecodeMemberList(encoded []byte) (*MemberList, error) {
 		if _, isKnown := wire.Standing_name[int32(member.Standing)]; !isKnown {
 			return nil, fmt.Errorf("%w: %s has standing %d", ErrInvalidMemberList, member.Name, member.Standing)
 		}
-		if list.IsVoter(index) {
-			list.voters = append(list.voters, index)
-		}
 	}
-	if len(list.voters) < wire.MinMemberCount {
-		return nil, fmt.Errorf("%w: %d voters, expected at least %d", ErrInvalidMemberList, len(list.voters), wire.MinMemberCount)
+	list.countStandings()
+	if err := list.checkSize(); err != nil {
+		return nil, err
 	}
 	return list, nil
+}
+
+func (l *MemberList) countStandings() {
+	for index, member := range l.Members {
+		if l.IsVoter(index) {
+			l.voters = append(l.voters, index)
+		} else if member.IsExpelled {
+			l.expelledCount++
+		}
+	}
+}
+
+func (l *MemberList) checkSize() error {
+	switch {
+	case l.GetSize() < wire.MinMemberCount:
+		return fmt.Errorf("%w: %d voters, expected at least %d", ErrInvalidMemberList, l.GetSize(), wire.MinMemberCount)
+	case l.GetVoterFaultCount() < 0:
+		return fmt.Errorf("%w: %d expelled members, limit f=%d", ErrInvalidMemberList, l.expelledCount, l.GetFaultCount())
+	}
+	return nil
 }
 
 // GetMemberCount returns the number of entries, which bounds the member indexes.
 func (l *MemberList) GetMemberCount() int { return len(l.Members) }
 
-// GetVoterCount returns n.
+// GetSize returns n: the voters and the expelled members.
+func (l *MemberList) GetSize() int { return len(l.voters) + l.expelledCount }
+
+// GetVoterCount returns the number of members that can vote.
 func (l *MemberList) GetVoterCount() int { return len(l.voters) }
 
 // IsVoter reports whether an index names a member that is neither a candidate nor removed.
@@ -150,24 +172,21 @@ func (l *MemberList) hasStanding(member int, standing wire.Standing) bool {
 }
 
 // GetFaultCount returns f.
-func (l *MemberList) GetFaultCount() int { return ComputeFaultCount(len(l.voters)) }
+func (l *MemberList) GetFaultCount() int { return ComputeFaultCount(l.GetSize()) }
+
+// GetVoterFaultCount returns how many voters may be faulty: f, less the expelled members.
+func (l *MemberList) GetVoterFaultCount() int { return l.GetFaultCount() - l.expelledCount }
 
 // GetQuorumSize returns q.
-func (l *MemberList) GetQuorumSize() int { return ComputeQuorumSize(len(l.voters)) }
+func (l *MemberList) GetQuorumSize() int { return ComputeQuorumSize(l.GetSize()) }
 
 // GetConfirmationSize returns n-q+1: the direct statements that confirm a block, a checkpoint or a later list to a
 // party that lags on this list. A hand-over leaves that many correct members (M2). It is f+1, except that it also
 // exceeds the f of a list with one more voter, to which the cluster may have grown since.
-func (l *MemberList) GetConfirmationSize() int { return l.GetVoterCount() - l.GetQuorumSize() + 1 }
+func (l *MemberList) GetConfirmationSize() int { return l.GetSize() - l.GetQuorumSize() + 1 }
 
 // GetCertificationSize returns c+f: any set of that many voters has c correct ones.
 func (l *MemberList) GetCertificationSize() int { return l.GetConfirmationSize() + l.GetFaultCount() }
-
-// GetConfirmationSizeSince keeps the size of an earlier list that the party has trusted, as far as the correct members
-// of a quorum can meet it.
-func (l *MemberList) GetConfirmationSizeSince(earlier *MemberList) int {
-	return min(max(l.GetConfirmationSize(), earlier.GetConfirmationSize()), l.GetQuorumSize()-l.GetFaultCount())
-}
 
 // GetPrimary returns the primary of a view (O1).
 func (l *MemberList) GetPrimary(view uint64) int { return l.voters[view%uint64(len(l.voters))] }

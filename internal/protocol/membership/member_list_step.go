@@ -12,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -36,10 +37,22 @@ func ComputeProposalID(change []byte) string {
 	return hex.EncodeToString(digest[:proposalIDSize])
 }
 
+// DecodeChange decodes a wire.ClusterChange, which does not alias encoded. A step does not name its rules revision, so
+// an encoding that revision 4 can read keeps that meaning.
+func DecodeChange(encoded []byte) (*wire.ClusterChange, error) {
+	change := &wire.ClusterChange{}
+	err := change.UnmarshalVT(rules.Revision4.HideLaterFields(encoded, change))
+	if err == nil && change.Kind == nil {
+		change.Reset()
+		err = change.UnmarshalVT(encoded)
+	}
+	return change, err
+}
+
 // GetChangedCompany returns the name of the company that a change concerns, or "" if there is none.
 func GetChangedCompany(change *wire.ClusterChange) string {
-	return cmp.Or(change.GetAddMember().GetMember().GetName(), change.GetRemoveMember(), change.GetSetAddresses().GetName(),
-		change.GetReplaceRoot().GetMember().GetName(), change.GetSetQuota().GetCompany())
+	return cmp.Or(change.GetAddMember().GetMember().GetName(), change.GetRemoveMember(), change.GetExpelMember(),
+		change.GetSetAddresses().GetName(), change.GetReplaceRoot().GetMember().GetName(), change.GetSetQuota().GetCompany())
 }
 
 // Includes reports whether other is this list or one of its predecessors.
@@ -135,15 +148,21 @@ func (e *listEditor) applyStep(step *wire.MemberListStep) error {
 	if len(step.Change) > wire.MaxClusterChangeBytes {
 		return fmt.Errorf("the change has %d bytes, limit %d", len(step.Change), wire.MaxClusterChangeBytes)
 	}
-	var change wire.ClusterChange
-	if err := change.UnmarshalVTUnsafe(bytes.Clone(step.Change)); err != nil {
+	change, err := DecodeChange(step.Change)
+	if err != nil {
 		return err
 	}
 	switch kind := change.Kind.(type) {
 	case *wire.ClusterChange_AddMember:
 		return e.addCandidate(kind.AddMember.GetMember())
 	case *wire.ClusterChange_RemoveMember:
+		if index := e.list.FindMember(kind.RemoveMember); e.list.IsRemoved(index) && e.members[index].IsExpelled {
+			e.members[index].IsExpelled = false
+			return nil
+		}
 		return e.editMember(kind.RemoveMember, e.removeMember)
+	case *wire.ClusterChange_ExpelMember:
+		return e.editMember(kind.ExpelMember, e.expelMember)
 	case *wire.ClusterChange_SetAddresses:
 		return e.editMember(kind.SetAddresses.GetName(), func(member *wire.Member) error { return setAddresses(member, kind.SetAddresses) })
 	case *wire.ClusterChange_ReplaceRoot:
@@ -168,8 +187,18 @@ func (e *listEditor) editMember(name string, edit func(*wire.Member) error) erro
 }
 
 func (e *listEditor) removeMember(member *wire.Member) error {
-	member.Standing, member.RemovalSequence, member.ReplacedCompany = wire.Standing_STANDING_REMOVED, e.sequence, ""
+	member.Standing, member.RemovalSequence = wire.Standing_STANDING_REMOVED, e.sequence
+	member.ReplacedCompany, member.IsExpelled = "", false
 	return nil
+}
+
+func (e *listEditor) expelMember(member *wire.Member) error {
+	if member.Standing == wire.Standing_STANDING_CANDIDATE && !member.IsExpelled {
+		return fmt.Errorf("%s is only a candidate; remove it instead", member.Name)
+	}
+	err := e.removeMember(member)
+	member.IsExpelled = true
+	return err
 }
 
 func (e *listEditor) addCandidate(source *wire.Member) error {
@@ -185,7 +214,7 @@ func (e *listEditor) addCandidate(source *wire.Member) error {
 	case e.members[index].TrustDomain != member.TrustDomain:
 		return fmt.Errorf("%s has trust domain %q, expected its earlier %q", member.Name, member.TrustDomain, e.members[index].TrustDomain)
 	default:
-		e.members[index] = member
+		member.IsExpelled, e.members[index] = e.members[index].IsExpelled, member
 	}
 	return errors.Join(setAddresses(member, source), setRoot(member, source))
 }
@@ -196,7 +225,7 @@ func (e *listEditor) promoteCandidate(index int) error {
 	}
 	member := e.members[index]
 	replaced := e.list.FindMember(member.ReplacedCompany)
-	member.Standing, member.ReplacedCompany = wire.Standing_STANDING_VOTER, ""
+	member.Standing, member.ReplacedCompany, member.IsExpelled = wire.Standing_STANDING_VOTER, "", false
 	if e.list.IsVoter(replaced) {
 		return e.removeMember(e.members[replaced])
 	}

@@ -19,29 +19,19 @@ type MemberListStatement struct {
 // ChooseMemberList returns the latest successor of known that its confirmation size of voters state, or else known
 // itself (R7). statements is indexed by member.
 func ChooseMemberList(known *membership.MemberList, statements []MemberListStatement, now time.Time) *membership.MemberList {
-	return ChooseMemberListSince(known, known, statements, now)
-}
-
-// ChooseMemberListSince is ChooseMemberList for a replica whose state has the list started, which may precede known.
-func ChooseMemberListSince(
-	started, known *membership.MemberList, statements []MemberListStatement, now time.Time,
-) *membership.MemberList {
 	chosen := known
 	for _, candidate := range statements {
 		if candidate.Members == nil || candidate.Members.Version <= chosen.Version || !candidate.Members.Includes(known) {
 			continue
 		}
-		// One Byzantine member could otherwise select a past list under which fewer of them confirm a forged one.
-		mustBeLatest := candidate.Members.GetConfirmationSize() < known.GetConfirmationSize()
 		statementCount := 0
 		for member, statement := range statements {
 			isValid := known.IsVoter(member) && statement.Members != nil && !now.After(statement.NotAfter)
-			if isValid && statement.Members.Includes(candidate.Members) &&
-				(!mustBeLatest || statement.Members.Version == candidate.Members.Version) {
+			if isValid && statement.Members.Includes(candidate.Members) {
 				statementCount++
 			}
 		}
-		if statementCount >= known.GetConfirmationSizeSince(started) {
+		if statementCount >= known.GetConfirmationSize() {
 			chosen = candidate.Members
 		}
 	}

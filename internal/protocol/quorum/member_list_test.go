@@ -73,6 +73,7 @@ func TestR7ListNeedsWordOfMoreThanFaultCountVoters(t *testing.T) {
 	require.Equal(t, last.Digest, chooseAt(cluster.Time, next, last, last, last))
 }
 
+// A list of six may have grown to seven, which tolerates two liars. An expulsion leaves f as it is.
 func TestR7LiarsOfLargerListSelectNoForgedList(t *testing.T) {
 	cluster := pkitest.NewCluster(pkitest.Options{MemberCount: 7})
 	choose := func(known *membership.MemberList, lists ...*membership.MemberList) wire.Digest {
@@ -83,13 +84,12 @@ func TestR7LiarsOfLargerListSelectNoForgedList(t *testing.T) {
 		return quorum.ChooseMemberList(known, statements, cluster.Time).Digest
 	}
 	seven := cluster.Genesis.Epoch.MemberList
-	six := removeMember(t, seven, "org7", 1)
-	five, forged := removeMember(t, six, "org6", 2), removeMember(t, six, "org6", 3)
-	require.Equal(t, six.Digest, choose(six, forged, forged))
-	require.Equal(t, five.Digest, choose(six, five, five, five))
-
-	later, err := five.BuildNextList(seven.Members)
+	expulsion := wire.Encode(&wire.ClusterChange{Kind: &wire.ClusterChange_ExpelMember{ExpelMember: "org7"}})
+	expelled, err := seven.ApplyStep(&wire.MemberListStep{Sequence: 1, Change: expulsion})
 	require.NoError(t, err)
-	require.Equal(t, seven.Digest, choose(seven, five, five, later), "two liars confirm any successor of five voters")
-	require.Equal(t, five.Digest, choose(seven, five, five, five))
+	for _, six := range []*membership.MemberList{removeMember(t, seven, "org7", 1), expelled} {
+		next, forged := removeMember(t, six, "org6", 2), removeMember(t, six, "org6", 3)
+		require.Equal(t, six.Digest, choose(six, forged, forged))
+		require.Equal(t, next.Digest, choose(six, next, next, next))
+	}
 }

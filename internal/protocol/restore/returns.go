@@ -53,7 +53,7 @@ func countMinSteps(source, latest *membership.MemberList, member int) (stepCount
 		before = source.Members[member]
 	}
 	switch {
-	case before.EqualVT(after), source.IsVoter(member) && latest.IsRemoved(member):
+	case before.EqualVT(after), (source.IsVoter(member) || before.IsExpelled) && latest.IsRemoved(member):
 		return 0
 	case before.Standing == wire.Standing_STANDING_REMOVED && !latest.IsCandidate(member):
 		return minReturnStepCount

@@ -17,6 +17,9 @@ const continuationBit = 0x80
 
 // fieldFeatures lists the fields of a write's messages that Revision3 or a later one added.
 var fieldFeatures = map[protoreflect.FullName]Feature{
+	"heptad.v1.ClusterChange.expel_member":             ProtocolVersion3,
+	"heptad.v1.InstallKeys.member_list_version":        ProtocolVersion3,
+	"heptad.v1.Member.is_expelled":                     ProtocolVersion3,
 	"heptad.v1.Operation.confirm_trust":                ConfirmedRestore,
 	"heptad.v1.Operation.create_scope":                 Scopes,
 	"heptad.v1.Operation.delete_scope":                 Scopes,

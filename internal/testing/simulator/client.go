@@ -341,7 +341,7 @@ func (s *Simulation) canClockStepsCauseRefusal(members *membership.MemberList, s
 			steppedCount++
 		}
 	}
-	return steppedCount > 0 && steppedCount+byzantineCount > members.GetFaultCount()
+	return steppedCount > 0 && steppedCount+byzantineCount > members.GetVoterFaultCount()
 }
 
 // checkMemberCounters requires that a host has named no correct member as a liar.

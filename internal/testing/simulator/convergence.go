@@ -37,7 +37,7 @@ func (s *Simulation) Converge() error {
 	})
 	// An addition takes a decision, a catch-up and a second barrier, one after the other.
 	changeLimit, isChangeDone := s.now+3*s.getConvergenceTimeout(), func() bool { return !s.IsChangingMembers() }
-	if !s.runUntil(changeLimit, isChangeDone) && !s.isPromotionUpToLiars() {
+	if !s.runUntil(changeLimit, isChangeDone) && !s.isChangeUpToLiars() {
 		s.requireGoal(changeLimit, "the member list change", isChangeDone)
 	}
 	startTime := s.now

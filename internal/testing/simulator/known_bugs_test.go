@@ -7,50 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// stopReplacedMemberDuringHandOver requires added to be the first spare of a cluster of four.
-func stopReplacedMemberDuringHandOver(t *testing.T, down, replaced, added int) *Simulation {
-	options := DefaultOptions(4)
-	options.SpareCount = 1
-	s := startClusterWithOptions(t, options)
-	dropMessages(s, func(packet Packet) bool {
-		return packet.From == replaced && packet.Message.GetStatus() != nil && s.ledger.getLatestEpoch().IsVoter(added)
-	})
-	s.AddMember(added, replaced)
-	waitUntil(t, s, func() bool { return s.GetStatus(added).QueuedRequestCount > 0 })
-	s.Kill(down)
-	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().IsVoter(added) })
-	require.NoError(t, s.RunFor(10*time.Millisecond))
-	s.Kill(replaced)
-	require.NoError(t, s.RunFor(10*time.Second))
-	require.Equal(t, s.GetCommittedSequence(), s.GetStatus(added).ExecutedSequence)
-	return s
-}
-
-func TestHandOverFinishesWithoutTheReplacedMember(t *testing.T) {
-	t.Parallel()
-	const down, replaced, added = 2, 3, 4
-	s := stopReplacedMemberDuringHandOver(t, down, replaced, added)
-	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
-		require.True(t, s.GetStatus(0).Epoch.IsVoter(added))
-	})
-}
-
-func TestHandOverBesideMoreThanFaultCountStoppedVotersWaitsForOne(t *testing.T) {
-	t.Parallel()
-	const down, replaced, added = 2, 3, 4
-	s := stopReplacedMemberDuringHandOver(t, down, replaced, added)
-	write := s.Put(0)
-	require.NoError(t, s.RunFor(2*time.Second))
-	require.False(t, write.IsDone, "the previous list may still have a quorum")
-	s.Start(down)
-	require.NoError(t, s.RunUntil(5*time.Second, func() bool { return write.IsDone }))
-	require.Equal(t, wire.Code_CODE_OK, write.Result.GetCode())
-	require.True(t, s.GetStatus(0).Epoch.IsVoter(added))
-	requireVersion(t, s, 0, 2)
-}
 
 // addReturningReplicaWhoseVotersHaveLeft requires returning to be the last of five members.
 func addReturningReplicaWhoseVotersHaveLeft(t *testing.T, returning int) *Simulation {
@@ -61,15 +18,14 @@ func addReturningReplicaWhoseVotersHaveLeft(t *testing.T, returning int) *Simula
 	waitForVoters(t, s, 0, 1, 2, 3)
 	s.Partition(returning) // It would otherwise finish a transfer that a replaced member has confirmed.
 	for index := range options.SpareCount {
-		s.AddMember(options.MemberCount+index, 1+index)
-		waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+		replaceMember(t, s, options.MemberCount+index, 1+index)
 		requireSavedPut(t, s, 0)
 		s.Kill(1 + index)
 	}
 	s.Heal()
 	running := s.companies[returning].machine.process
 	s.companies[returning].keepsDiskOnReturn, s.companies[returning].keepsProcessOnReturn = true, true
-	s.AddMember(returning, -1)
+	s.AddMember(returning)
 	require.NoError(t, s.RunFor(10*time.Second))
 	require.True(t, running.isRunning())
 	return s

@@ -182,7 +182,7 @@ func (s *Simulation) checkCertificate(writer *process, certificate *wire.Certifi
 
 // isQuorum reports whether any two sets of this size share more than f members.
 func (s *Simulation) isQuorum(epochNumber uint64, size int) bool {
-	memberCount := s.ledger.getMembers(epochNumber).GetVoterCount()
+	memberCount := s.ledger.getMembers(epochNumber).GetSize()
 	return 2*size-memberCount > (memberCount-1)/3
 }
 

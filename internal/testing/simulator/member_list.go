@@ -9,51 +9,53 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+const approvalRetryInterval = 500 * time.Millisecond
+
 // getMembers returns the member list of an epoch, or the latest one for an epoch that has not begun.
 func (l *ledger) getMembers(epochNumber uint64) *membership.MemberList {
 	return l.epochs[min(epochNumber, uint64(len(l.epochs)-1))].MemberList
 }
 
-// RemoveMember sends every voter's approval of a removal.
+// RemoveMember sends every voter's approval of a removal, or of an expulsion if the list requires that.
 func (s *Simulation) RemoveMember(member int) { s.approveChange(s.buildRemoval(member)) }
 
-// AddMember sends every voter's approval of a spare or removed company, whose replica starts once it is
-// a candidate. replacedMember is -1, or the voter that its promotion removes.
-func (s *Simulation) AddMember(member, replacedMember int) {
-	s.approveChange(s.buildAddition(member, replacedMember))
-}
+// AddMember sends every voter's approval of a spare or removed company, whose replica starts once it is a candidate.
+func (s *Simulation) AddMember(member int) { s.approveChange(s.buildAddition(member)) }
 
 // IsChangingMembers reports whether a change has yet to reach an epoch that a correct replica has started.
 func (s *Simulation) IsChangingMembers() bool {
 	return s.ledger.getMembers(s.startedEpoch).Version < s.plannedLists[len(s.plannedLists)-1].Version
 }
 
-// isPromotionUpToLiars reports that a candidate has caught up, and that too few correct voters remain to
-// end the current list's quorum. The candidate must then wait for a Byzantine member (M9).
-func (s *Simulation) isPromotionUpToLiars() bool {
-	current, next := s.ledger.getLatestEpoch().MemberList, s.plannedLists[len(s.plannedLists)-1]
-	correctCount, isPromotion := 0, false
-	for _, member := range next.GetVoters() {
-		if current.IsCandidate(member) { // A rotation may have just ended its epoch.
-			epoch := s.GetStatus(member).Epoch
-			isPromotion = epoch != nil && epoch.Version == current.Version && epoch.Number+1 >= s.ledger.getLatestEpoch().Number
-		}
-		if current.IsVoter(member) && !s.companies[member].machine.isByzantine {
-			correctCount++
+// isChangeUpToLiars reports that only Byzantine voters have not logged the current list, for which a change may wait
+// until they are expelled (M11).
+func (s *Simulation) isChangeUpToLiars() (hasLaggingLiar bool) {
+	members := s.ledger.getLatestEpoch()
+	for _, member := range members.GetVoters() {
+		if s.readMembership().Members[member].MemberListVersion < members.Version {
+			if !s.companies[member].machine.isByzantine {
+				return false
+			}
+			hasLaggingLiar = true
 		}
 	}
-	return isPromotion && next.Version == current.Version+1 && correctCount < current.ComputeRetirementSize(next)
+	return hasLaggingLiar
 }
 
 func (s *Simulation) buildRemoval(member int) *wire.ClusterChange {
+	members := s.ledger.getLatestEpoch()
+	if members.IsVoter(member) && members.RequiresExpulsion(member) {
+		return s.buildExpulsion(member)
+	}
 	return &wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: s.companies[member].Name}}
 }
 
-func (s *Simulation) buildAddition(member, replacedMember int) *wire.ClusterChange {
+func (s *Simulation) buildExpulsion(member int) *wire.ClusterChange {
+	return &wire.ClusterChange{Kind: &wire.ClusterChange_ExpelMember{ExpelMember: s.companies[member].Name}}
+}
+
+func (s *Simulation) buildAddition(member int) *wire.ClusterChange {
 	entry := s.companies[member].BuildEntry(s.GetTime().Add(-time.Minute))
-	if replacedMember >= 0 {
-		entry.Member.ReplacedCompany = s.companies[replacedMember].Name
-	}
 	return &wire.ClusterChange{Kind: &wire.ClusterChange_AddMember{AddMember: entry}}
 }
 
@@ -61,7 +63,7 @@ func (s *Simulation) buildAddition(member, replacedMember int) *wire.ClusterChan
 // nil if it is invalid.
 func (s *Simulation) predictLists(change *wire.ClusterChange) []*membership.MemberList {
 	next, err := s.ledger.getLatestEpoch().ApplyStep(&wire.MemberListStep{Change: wire.Encode(change)})
-	if err != nil {
+	if err != nil || s.ledger.getLatestEpoch().CheckSuccessor(next) != nil {
 		return nil
 	}
 	lists := []*membership.MemberList{next}
@@ -82,11 +84,16 @@ func (s *Simulation) approveChange(change *wire.ClusterChange) {
 	}
 }
 
-// sendApproval repeats an approval that replicas refuse while their clocks are wrong.
+// sendApproval repeats an approval that replicas refuse while their clocks are wrong, or while voters lag (M11).
 func (s *Simulation) sendApproval(member int, approve *wire.Approve) {
 	write := s.SendCommand(member, &wire.MembershipCommand{Kind: &wire.MembershipCommand_Approve{Approve: approve}})
 	write.onDone = func() {
-		if write.Result.GetCode() != wire.Code_CODE_OK && slices.Contains(s.options.Faults, "clock_step") && s.IsChangingMembers() && s.readMembership().GetDecisionCounter() == approve.DecisionCounter {
+		code := write.Result.GetCode()
+		isPending := s.IsChangingMembers() && s.readMembership().GetDecisionCounter() == approve.DecisionCounter
+		switch {
+		case isPending && code == wire.Code_CODE_VOTERS_LAGGING:
+			s.scheduleAfter(approvalRetryInterval, func() { s.sendApproval(member, approve) })
+		case isPending && code != wire.Code_CODE_OK && slices.Contains(s.options.Faults, "clock_step"):
 			s.scheduleAfter(readRetryInterval, func() { s.sendApproval(member, approve) })
 		}
 	}
@@ -100,22 +107,28 @@ func (s *Simulation) injectMemberListChange() {
 	}
 	members, target := s.ledger.getLatestEpoch().MemberList, 1+s.faultRandom.IntN(len(s.companies)-1)
 	change := s.buildRemoval(target)
-	if !members.IsVoter(target) {
+	isExpelled := target < members.GetMemberCount() && members.Members[target].IsExpelled
+	if !members.IsVoter(target) && (!isExpelled || s.faultRandom.drawBool(0.5)) {
 		// A new company gets the next index, and a Byzantine candidate need never become a voter.
 		if target = min(target, members.GetMemberCount()); s.companies[target].machine.isByzantine {
 			return
 		}
-		change = s.buildAddition(target,
-			drawElement(s.faultRandom, -1, -1, drawElement(s.faultRandom, members.GetVoters()[1:]...)))
+		change = s.buildAddition(target)
 	}
 	lists := s.predictLists(change)
+	if len(lists) > 0 && s.options.HasBaseRules { // As the client and the candidate do.
+		last := lists[len(lists)-1]
+		if last.GetVoterCount() < members.GetVoterCount() || last.GetFaultCount() > members.GetFaultCount() {
+			return
+		}
+	}
 	if lists != nil && !slices.ContainsFunc(lists, func(list *membership.MemberList) bool { return !s.isWithinFaultBound(list, nil) }) {
 		s.approveChange(change)
 		s.triggerFault(s.companies[target].machine)
 	}
 }
 
-// isWithinFaultBound reports whether at most f voters of a list are faulty if added is.
+// isWithinFaultBound reports whether at most f members of a list are faulty or expelled if added is faulty.
 func (s *Simulation) isWithinFaultBound(members *membership.MemberList, added *company) bool {
 	faultyCount := 0
 	for _, member := range members.GetVoters() {
@@ -123,7 +136,7 @@ func (s *Simulation) isWithinFaultBound(members *membership.MemberList, added *c
 			faultyCount++
 		}
 	}
-	return faultyCount <= members.GetFaultCount()
+	return faultyCount <= members.GetVoterFaultCount()
 }
 
 // followMembers does what the process does with a new member list: it saves it outside the disk (R7).
@@ -173,7 +186,7 @@ func (s *Simulation) canAdoptMemberList(running *process, latest *membership.Mem
 				remainingCount++
 			}
 		}
-		return remainingCount < epoch.GetConfirmationSizeSince(running.node.GetServingState().Epoch.MemberList)
+		return remainingCount < epoch.GetConfirmationSize()
 	})
 }
 

@@ -33,7 +33,7 @@ func (s *Simulation) buildRestoredState(
 		return nil, nil, err
 	}
 	var approvals [][]byte
-	spareCount := plan.Members.GetFaultCount() - s.countByzantineVoters(0)
+	spareCount := plan.Members.GetVoterFaultCount() - s.countByzantineVoters(0)
 	for _, member := range s.faultRandom.Perm(len(s.companies)) {
 		owner := s.companies[member]
 		if isAbsent := s.faultRandom.drawBool(0.3); isAbsent && owner.machine.isByzantine {

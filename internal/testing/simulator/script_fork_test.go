@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// The lagging member learns a list of six voters, whose f is 1, while the cluster has seven again.
+// The lagging member learns a list of six voters while the cluster has seven again.
 func TestC9LiarsCannotReportForkUnderSmallerList(t *testing.T) {
 	t.Parallel()
 	const lagging, returning = 5, 6
@@ -20,7 +19,7 @@ func TestC9LiarsCannotReportForkUnderSmallerList(t *testing.T) {
 	s.Kill(lagging)
 	s.RemoveMember(returning)
 	waitForVoters(t, s, 0, 1, 2, 3, 4, 5)
-	s.AddMember(returning, -1)
+	s.AddMember(returning)
 	waitForVoters(t, s, 0, 1, 2, 3, 4, 5, 6)
 	_, allowCatchUp := dropMessages(s, func(packet Packet) bool {
 		isLaterStep := packet.Message.GetNextMemberList().GetBaseVersion() > 0
@@ -82,31 +81,25 @@ func TestO7MemberThatWasNotAskedIsNotAskedNext(t *testing.T) {
 	waitUntil(t, s, func() bool { return write.IsDone })
 }
 
-// canLiarsSelectCheckpoint lets a replica miss the removal and return of members, and learn only of the removals.
-// It returns whether two liars can then make it fetch a checkpoint that no correct member has.
-func canLiarsSelectCheckpoint(t *testing.T, returning ...int) (isRequested bool) {
-	const lagging, forgedSequence = 2, 1 << 20
+// The replica misses the expulsion and return of a member, and learns only of the expulsion. f stays 2, so two liars
+// cannot make it fetch a checkpoint that no correct member has.
+func TestC2LiarsSelectNoCheckpointUnderSmallerList(t *testing.T) {
+	t.Parallel()
+	const lagging, returning, forgedSequence = 2, 6, 1 << 20
 	s := startCluster(t, 7, 0, 1)
 	s.Kill(lagging)
-	voters := []int{0, 1, 2, 3, 4, 5, 6}
-	for _, member := range returning {
-		s.RemoveMember(member)
-		voters = voters[:member]
-		waitForVoters(t, s, voters...)
-	}
-	for _, member := range slices.Backward(returning) {
-		s.AddMember(member, -1)
-		voters = append(voters, member)
-		waitForVoters(t, s, voters...)
-	}
+	s.RemoveMember(returning)
+	waitForVoters(t, s, 0, 1, 2, 3, 4, 5)
+	s.AddMember(returning)
+	waitForVoters(t, s, 0, 1, 2, 3, 4, 5, 6)
 	dropMessages(s, func(packet Packet) bool {
-		isLaterStep := packet.Message.GetNextMemberList().GetBaseVersion() >= uint64(len(returning))
+		isLaterStep := packet.Message.GetNextMemberList().GetBaseVersion() > 0
 		return packet.To == lagging && (isLaterStep || isMessageKind(packet, "log_response", "snapshot_response", "commit"))
 	})
 	s.Start(lagging)
 	require.NoError(t, s.RunFor(2*time.Second))
 	members := s.companies[lagging].machine.process.node.GetServingState().Members
-	require.Equal(t, 7-len(returning), members.GetVoterCount())
+	require.Equal(t, 6, members.GetVoterCount())
 	rewriteStatuses(s, []int{0, 1}, func(to int, status *wire.Status) {
 		if to == lagging {
 			status.ExecutedSequence, status.CommittedSequence = forgedSequence, forgedSequence
@@ -115,23 +108,9 @@ func canLiarsSelectCheckpoint(t *testing.T, returning ...int) (isRequested bool)
 		}
 	})
 	observeMessages(s, func(packet Packet) {
-		isRequested = isRequested || packet.Message.GetSnapshotRequest().GetSequence() == forgedSequence
+		require.NotEqualValues(t, forgedSequence, packet.Message.GetSnapshotRequest().GetSequence(), "C2 violated")
 	})
-	return s.RunFor(30*time.Second) != nil || isRequested // The checker fails at an echo of the forged digest.
-}
-
-func TestC2LiarsSelectNoCheckpointUnderSmallerList(t *testing.T) {
-	t.Parallel()
-	require.False(t, canLiarsSelectCheckpoint(t, 6))
-	require.False(t, canLiarsSelectCheckpoint(t, 6, 5))
-}
-
-func TestC2LiarsSelectNoCheckpointUnderListOfFour(t *testing.T) {
-	t.Parallel()
-	isRequested := canLiarsSelectCheckpoint(t, 6, 5, 4)
-	knownbugtest.ExpectFailure(t, "a forged checkpoint", func(t require.TestingT) {
-		require.False(t, isRequested, "the replica requested a forged checkpoint")
-	})
+	require.NoError(t, s.RunFor(30*time.Second), "C2 violated")
 }
 
 // Three liars stand in for correct members whose state differs from member 0's.
@@ -193,36 +172,21 @@ func TestC4QuorumServesIfFewerThanConfirmationSizeAreAhead(t *testing.T) {
 	}
 }
 
-// The lagging member needs three of its six voters, of which two are removed and a third has stopped.
-func TestReplicaThatMissedTwoRemovalsFromSixCatchesUp(t *testing.T) {
+// The lagging member needs three of its six voters. The list does not shrink until it has left it.
+func TestReplicaThatMissesRemovalsFromSixCatchesUp(t *testing.T) {
 	t.Parallel()
-	putAfterRemovals := func(hasCurrentTrustFile bool) *Write {
-		const lagging = 1
-		s := startCluster(t, 6)
-		s.Kill(lagging)
-		s.RemoveMember(5)
-		waitForVoters(t, s, 0, 1, 2, 3, 4)
-		s.RemoveMember(4)
-		waitForVoters(t, s, 0, 1, 2, 3)
-		requireSavedPut(t, s, 0)
-		require.NoError(t, s.RunFor(2*time.Second))
-		for _, member := range []int{5, 4, 2} {
-			s.Kill(member)
-		}
-		if hasCurrentTrustFile {
-			s.installTrustFile(s.companies[lagging].machine, s.ledger.getLatestEpoch().MemberList)
-		}
-		s.Start(lagging)
-		write := s.PutFromIdleClient(1)
-		s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
-		require.NoError(t, s.GetError())
-		return write
-	}
-	require.True(t, putAfterRemovals(true).IsDone)
-	write := putAfterRemovals(false)
-	knownbugtest.ExpectFailure(t, `three of four voters saved no put`, func(t require.TestingT) {
-		require.True(t, write.IsDone, "three of four voters saved no put")
-	})
+	const lagging = 1
+	s := startCluster(t, 6)
+	s.Kill(lagging)
+	s.RemoveMember(5)
+	waitForVoters(t, s, 0, 1, 2, 3, 4)
+	s.RemoveMember(5)
+	require.NoError(t, s.RunFor(3*time.Second))
+	require.Equal(t, 6, s.ledger.getLatestEpoch().GetSize(), "M11 violated")
+	s.Kill(5)
+	s.Kill(2)
+	s.Start(lagging)
+	requireSavedPut(t, s, 1)
 }
 
 // Two members are too far ahead for the lagging ones to vote with them, and a fetched block needs three (C1).

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -21,21 +22,32 @@ func waitForVoters(t *testing.T, s *Simulation, expected ...int) {
 	require.Equal(t, expected, s.ledger.getLatestEpoch().GetVoters())
 }
 
+// replaceMember adds a company, and then removes another.
+func replaceMember(t *testing.T, s *Simulation, added, replaced int) {
+	t.Helper()
+	s.AddMember(added)
+	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+	s.RemoveMember(replaced)
+	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+}
+
 func TestMemberListShrinksGrowsAndReplaces(t *testing.T) {
 	t.Parallel()
 	options := DefaultOptions(5)
 	options.SpareCount = 2
 	s := startClusterWithOptions(t, options)
 	s.StartWorkload()
-	s.AddMember(5, -1)
+	s.AddMember(5)
 	waitForVoters(t, s, 0, 1, 2, 3, 4, 5)
-	s.RemoveMember(1)
-	waitForVoters(t, s, 0, 2, 3, 4, 5)
+	for range 2 { // An expulsion precedes a removal among six.
+		s.RemoveMember(1)
+		waitForVoters(t, s, 0, 2, 3, 4, 5)
+	}
 	s.RemoveMember(2)
 	waitForVoters(t, s, 0, 3, 4, 5)
-	s.AddMember(6, 3)
+	replaceMember(t, s, 6, 3)
 	waitForVoters(t, s, 0, 4, 5, 6)
-	s.AddMember(1, 4)
+	replaceMember(t, s, 1, 4)
 	waitForVoters(t, s, 0, 1, 5, 6)
 	require.NoError(t, s.Converge())
 	s.requireFaultTolerance()
@@ -85,7 +97,8 @@ func TestNewViewWithViewChangeOfRemovedMemberIsRejected(t *testing.T) {
 	})
 	s.Kill(0)
 	waitUntil(t, s, func() bool { return hasNotice(s, victim, node.NoticeMessageRejected, "V3") })
-	require.Contains(t, s.GetNotices(node.NoticeMessageRejected)[0].Detail, "member=4 epoch=1")
+	expected := fmt.Sprintf("member=4 epoch=%d", s.GetStatus(victim).Epoch.Number)
+	require.Contains(t, s.GetNotices(node.NoticeMessageRejected)[0].Detail, expected)
 	require.NoError(t, s.Converge())
 }
 
@@ -141,26 +154,25 @@ func TestViewChangeAfterSignerOfLastCommitIsRemoved(t *testing.T) {
 	require.Empty(t, s.GetNotices(node.NoticeMessageRejected))
 }
 
-// The removed members' logs end at three different blocks, and only two members of the lagging replica's
-// list have anything later. So f+1 of that list confirm no checkpoint that still exists.
+// The expelled members' logs end at different blocks, and the lagging replica is then needed.
 func TestReplicaThatMissedRemovalsAdoptsTheLatestList(t *testing.T) {
 	t.Parallel()
-	const lagging, crashed = 3, 2
-	options := DefaultOptions(7)
+	const lagging = 3
+	options := DefaultOptions(9)
 	options.Limits.RetainedLogBytes = 1
 	s := startClusterWithOptions(t, options)
 	s.StartWorkload()
 	s.Partition(lagging)
-	for _, removed := range []int{6, 5, 4} {
+	for _, removed := range []int{8, 7} {
 		require.NoError(t, s.RunFor(3*time.Second))
-		s.RemoveMember(removed)
+		s.approveChange(s.buildExpulsion(removed))
 		waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
 	}
 	require.NoError(t, s.RunFor(3*time.Second))
-	s.Kill(crashed)
+	s.Kill(2)
 	s.Heal()
 	requireSavedPut(t, s, 0)
-	require.EqualValues(t, 3, s.GetStatus(lagging).Epoch.Version)
+	require.EqualValues(t, 2, s.GetStatus(lagging).Epoch.Version)
 }
 
 func TestReplicaIgnoresMemberListThatOnlyFaultCountMembersState(t *testing.T) {
@@ -198,15 +210,14 @@ func TestReturningReplicaNeedsRestartOnlyIfAtMostFaultCountVotersRemain(t *testi
 			s.RemoveMember(returning)
 			waitForVoters(t, s, 0, 1, 2, 3)
 			for index, replaced := range testCase.replacedMembers {
-				s.AddMember(options.MemberCount+index, replaced)
-				waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
+				replaceMember(t, s, options.MemberCount+index, replaced)
 			}
 			owner := s.companies[returning]
 			owner.keepsDiskOnReturn = true
 			originalProcess := owner.machine.process
 			require.EqualValues(t, 1, originalProcess.node.GetServingState().Members.Version)
 
-			s.AddMember(returning, -1)
+			s.AddMember(returning)
 			require.NoError(t, s.Converge())
 			require.True(t, s.ledger.getLatestEpoch().IsVoter(returning))
 			require.Zero(t, s.statistics.RecoveryCount, "the replica must have kept its disk")

@@ -70,12 +70,15 @@ func TestC5ReplicaThatServesAfterRecoverySurvivesCrashBesideLostDisk(t *testing.
 
 func TestR7ListIsNotSavedBeforeItHasCommittedBlock(t *testing.T) {
 	t.Parallel()
-	const down, replaced, added = 2, 3, 4
+	const down, added = 2, 4
 	options := DefaultOptions(4)
 	options.SpareCount = 1
 	s := startClusterWithOptions(t, options)
-	_, removeFilter := dropMessages(s, func(packet Packet) bool { return packet.Message.GetOwnRequest() != nil })
-	s.AddMember(added, replaced)
+	_, removeFilter := dropMessages(s, func(packet Packet) bool {
+		return packet.From == added && packet.Message.GetOwnRequest() != nil
+	})
+	s.AddMember(added)
+	require.NoError(t, s.RunFor(time.Second))
 	waitUntil(t, s, func() bool { return s.GetStatus(added).QueuedRequestCount > 0 })
 	s.Kill(down)
 	removeFilter()

@@ -3,8 +3,8 @@ package verification
 // replicaGuards are those of the node, its catch-up and its front end.
 var replicaGuards = []guard{
 	{
-		"m9_candidate_ignores_earlier_lists", "TestM9CandidatesTogetherLeaveFirstListNoQuorum", "M9 violated",
-		forceFalse(nodePackage+"/promotion.go", "n.canRegainQuorum(earlier, following)"),
+		"m11_earlier_lists_ignored", "TestM11ReplacementWaitsWhileFirstListWouldRegainItsQuorum", "M11 violated",
+		forceFalse("internal/state/member_list.go", "e.members.RelaxesFaultBound(next)"),
 	},
 	{
 		"c2_restart_loses_certified_checkpoint", "TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart", "C2 violated",
@@ -105,8 +105,8 @@ var replicaGuards = []guard{
 		forceTrue(nodePackage+"/rotation.go", "status.Epoch >= n.getEpoch().Number"),
 	},
 	{
-		"m9_premature_promotion", "TestM9CandidateWaitsWhilePreviousListWouldKeepItsQuorum", "M9 violated",
-		forceFalse(nodePackage+"/rotation.go", "n.isPromotionPremature()"),
+		"m11_promotion_before_switch", "TestM11CandidateRaisesNoFaultCountBeforeSwitchOfRules", "M11 violated",
+		forceFalse(nodePackage+"/rotation.go", "n.mustAwaitProtocolSwitch()"),
 	},
 	{
 		"m5_unneeded_pair_kept", "TestKeysOfAbandonedRecoveryAreErased", "should have",
@@ -216,8 +216,8 @@ var replicaGuards = []guard{
 	{
 		"c9_fork_reported_by_f_members", "TestC9LiarsCannotReportForkUnderSmallerList", "replica_failure at",
 		insertAfter(nodePackage+"/fork.go",
-			"contradictionCount >= n.getContradictionThreshold()",
-			" || isMutated && contradictionCount > n.members.GetFaultCount()"),
+			"contradictionCount >= n.members.GetConfirmationSize()",
+			" || isMutated && contradictionCount >= n.members.GetFaultCount()"),
 	},
 	{
 		"c9_contradicted_block_ignored", "TestC9ContradictedBlockIsForkOnlyUnderSupersededList", "C9 violated",
@@ -280,11 +280,7 @@ var replicaGuards = []guard{
 	{
 		"k6_confirmation_by_f_plus_1", "TestR7LiarsOfLargerListSelectNoForgedList", "Not equal",
 		insertBefore("internal/protocol/membership/member_list.go",
-			"return l.GetVoterCount() - l.GetQuorumSize() + 1",
+			"return l.GetSize() - l.GetQuorumSize() + 1",
 			"if isMutated { return l.GetFaultCount() + 1 }; "),
-	},
-	{
-		"r7_past_list_selected", "TestR7LiarsOfLargerListSelectNoForgedList", "Not equal",
-		forceTrue("internal/protocol/quorum/member_list.go", "!mustBeLatest"),
 	},
 }

@@ -112,17 +112,17 @@ func (c *cluster) decide(arguments ...string) {
 	}
 }
 
-func (c *cluster) approveAddition(member int, flags ...string) {
+func (c *cluster) approveAddition(member int) {
 	c.t.Helper()
-	c.decide(append([]string{"member", "add", c.getPath(member, provisioning.DescriptionFile)}, flags...)...)
+	c.decide("member", "add", c.getPath(member, provisioning.DescriptionFile))
 }
 
 // addNewCompany returns the member index of a company that has just started to vote.
-func (c *cluster) addNewCompany(flags ...string) int {
+func (c *cluster) addNewCompany() int {
 	c.t.Helper()
 	company, err := c.AddCompany()
 	require.NoError(c.t, err)
-	c.approveAddition(company.Index, flags...)
+	c.approveAddition(company.Index)
 	require.Equal(c.t, client.StandingCandidate, c.getGovernance().Members[company.Index].Standing)
 	c.enterCluster(company)
 	return company.Index

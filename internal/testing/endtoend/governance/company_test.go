@@ -44,15 +44,18 @@ func testMinorityProposal(c *cluster) {
 	// More operators of the same company add nothing, and a workload has no vote.
 	for _, name := range []string{"second", "third", "fourth"} {
 		operator := c.createOperator(6, name)
-		approved, err := operator.ApproveChange(endtoend.NewContext(c.t), client.NewRemovalChange("org1"))
+		approved, err := operator.ApproveChange(endtoend.NewContext(c.t), client.NewExpulsionChange("org1"))
 		require.NoError(c.t, err)
 		require.EqualValues(c.t, 2, approved.Version)
 	}
-	_, err := c.enrollWorkload(4, "billing").ApproveChange(endtoend.NewContext(c.t), client.NewRemovalChange("org1"))
+	_, err := c.enrollWorkload(4, "billing").ApproveChange(endtoend.NewContext(c.t), client.NewExpulsionChange("org1"))
 	require.ErrorIs(c.t, err, client.ErrDenied)
 	var proposals []client.Proposal
 	c.runJSON(0, &proposals, "proposal", "list")
-	require.Equal(c.t, []client.Proposal{{ID: result.ID, Description: "remove org1", Approvers: []string{"org6", "org7"}, RequiredApprovalCount: 5}}, proposals)
+	require.Equal(c.t, []client.Proposal{{
+		ID: result.ID, Description: "expel org1", Approvers: []string{"org6", "org7"},
+		AffectedCompanies: []string{"org1"}, RequiredApprovalCount: 5,
+	}}, proposals)
 
 	c.requireExitStatus(exitNotFound, 0, "proposal", "withdraw", result.ID)
 	c.RequireCommand(5, "proposal", "withdraw", result.ID)

@@ -106,7 +106,7 @@ func TestC9ReplicasOnForkRecover(t *testing.T) {
 	}
 }
 
-func TestM9RemovalGivesNoEarlierListItsQuorumBack(t *testing.T) {
+func TestM11RemovalGivesNoEarlierListItsQuorumBack(t *testing.T) {
 	c := startCluster(t, endtoend.Options{})
 	c.stopCompanies(4, 5)
 	company, err := c.AddCompany()
@@ -118,105 +118,33 @@ func TestM9RemovalGivesNoEarlierListItsQuorumBack(t *testing.T) {
 
 	// org5, org6, org7 and two Byzantine members would be five of the first seven.
 	require.Contains(t, c.requireExitStatus(exitConflict, 0, "member", "remove", "org7"), "[org5 org6]")
-	// Whoever has the previous root of org7 would no longer count toward f either.
-	rootDirectory := filepath.Join(t.TempDir(), "root")
-	c.RequireCommand(6, "company", "create-root", "--dir", c.Companies[6].Directory, "--output", rootDirectory)
-	descriptionPath := filepath.Join(rootDirectory, provisioning.DescriptionFile)
-	require.Contains(t, c.requireExitStatus(exitConflict, 0, "member", "replace-root", descriptionPath), "[org5 org6]")
-	c.RequireCommand(0, "member", "remove", "org6")
+	c.RequireCommand(0, "member", "expel", "org7")
 
-	// Two rotations prove that org5 has caught up, although it is down again.
-	c.startCompanies(4)
-	c.rotateTwice(4)
-	c.stopCompanies(4)
+	c.startCompanies(4, 5)
+	c.WaitUntilServing(4, 5)
 	c.RequireCommand(0, "member", "remove", "org7")
 }
 
-// rotateTwice requires a member that has its first keys.
-func (c *cluster) rotateTwice(member int) {
-	for generation := range uint64(2) {
-		c.WaitUntilServing(member)
-		c.RequireCommand(member, "member", "rotate")
-		c.WaitForMembers("new keys", []int{member}, func(_ int, status client.MemberStatus) bool {
-			return status.KeyGeneration > generation
-		})
-	}
-}
-
-func TestM9RemovalCountsPendingCandidates(t *testing.T) {
-	c := startCluster(t, endtoend.Options{})
-	c.stopCompanies(6)
-	c.addNewCompany()
-	pending, err := c.AddCompany()
-	require.NoError(t, err)
-	c.approveAddition(pending.Index, "--replace", "org1")
-
-	// After the promotion, org1, org2, org7 and two Byzantine members would be five of the first seven.
-	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org2"), "[org7]")
-	for _, company := range []string{"org7", "org1", pending.Name} {
-		c.RequireCommand(2, "member", "remove", company)
-	}
-}
-
-func TestM9RemovalOfReplacedVoterIsCheckedWhileCandidateWaits(t *testing.T) {
-	c := startCluster(t, endtoend.Options{})
-	added, err := c.AddCompany()
-	require.NoError(t, err)
-	pending, err := c.AddCompany()
-	require.NoError(t, err)
-	c.approveAddition(added.Index)
-	c.approveAddition(pending.Index, "--replace", "org1")
-	c.stopCompanies(5, 6)
-	c.enterCluster(added)
-
-	// org1, org6, org7 and two Byzantine members would be five of the first seven.
-	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org1"), "[org6 org7]")
-	c.RequireCommand(2, "member", "remove", "org7")
-}
-
-func TestM9RemovalCountsReturningCandidateAsRemoved(t *testing.T) {
-	c := startCluster(t, endtoend.Options{})
-	c.stopCompanies(6)
-	c.addNewCompany()
-	c.addNewCompany()
-	approve := func(arguments ...string) {
-		for _, member := range []int{1, 2, 3, 4, 5, 7} {
-			c.RequireCommand(member, arguments...)
-		}
-	}
-	approve("member", "remove", "org1")
-	c.stopCompanies(0)
-	approve("member", "add", c.getPath(0, provisioning.DescriptionFile))
-
-	// org1, org2, org7 and two Byzantine members would be five of the first seven.
-	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org2"), "[org7]")
-	c.RequireCommand(2, "member", "remove", "org1")
-}
-
-func TestM9RemovalBesideCandidateCountsStoppedVoters(t *testing.T) {
-	c := startCluster(t, endtoend.Options{})
-	c.addNewCompany()
-	pending, err := c.AddCompany()
-	require.NoError(t, err)
-	c.approveAddition(pending.Index, "--replace", "org1")
-	c.rotateTwice(5) // These have left every list but the current one.
-	c.rotateTwice(6)
-	c.stopCompanies(5, 6)
-	require.Contains(t, c.requireExitStatus(exitConflict, 2, "member", "remove", "org2"), "[org6 org7]")
-	c.RequireCommand(2, "member", "remove", "org7")
-}
-
-func TestM9SecondReplacementWaitsForTheFirst(t *testing.T) {
+func TestM11SecondCandidateWaitsForTheFirst(t *testing.T) {
 	c := startCluster(t, endtoend.Options{})
 	first, err := c.AddCompany()
 	require.NoError(t, err)
 	second, err := c.AddCompany()
 	require.NoError(t, err)
-	c.approveAddition(first.Index, "--replace", "org7")
-	replacement := []string{"member", "add", c.getPath(second.Index, provisioning.DescriptionFile), "--replace", "org4"}
-	require.Contains(t, c.requireExitStatus(exitConflict, 0, replacement...), "org8 has yet to replace org7")
+	c.approveAddition(first.Index)
+	addition := []string{"member", "add", c.getPath(second.Index, provisioning.DescriptionFile)}
+	require.Contains(t, c.requireExitStatus(exitConflict, 0, addition...), "still a candidate: org8")
 	c.enterCluster(first)
-	c.RequireCommand(0, replacement...)
+	c.RequireCommand(0, addition...)
+}
+
+func TestM11VoterEndsOnlyAfterSwitchOfRules(t *testing.T) {
+	c := startCluster(t, endtoend.Options{HasBaseRules: true})
+	c.addNewCompany()
+	require.Contains(t, c.requireExitStatus(exitUsage, 0, "member", "remove", "org7"), "needs protocol version 3")
+	c.decide("proposal", "protocol", "3")
+	c.decide("member", "remove", "org7")
+	require.Equal(t, []int{0, 1, 2, 3, 4, 5, 7}, c.listVoters())
 }
 
 func TestC9ReplicaOnForkWithOwnMemberListRecovers(t *testing.T) {
@@ -228,9 +156,7 @@ func TestC9ReplicaOnForkWithOwnMemberListRecovers(t *testing.T) {
 		}
 		require.Len(t, c.listVoters(), 6)
 		// The put needs both forked members' votes under the new list.
-		c.stopCompanies(2)
 		c.RequireCommand(forked, "kv", "put", "org6/default/password", "fork", "--timeout", "30s")
-		c.startCompanies(2)
 	})
 	// The session of WaitUntilServing may have followed the fork's list. This put needs all five running members.
 	endtoend.PutValue(t, c.OpenSession(3), "org4/default/password", []byte("cluster"))

@@ -76,19 +76,19 @@ func TestMemberListChangesUnderLoadWithByzantineReplica(t *testing.T) {
 	requireVoters(0, 1, 2, 3, 4, 5, 7)
 	c.requireExcluded(6, owner, grantee)
 
-	for _, step := range [][2]string{{workload.StaleRead, "org8"}, {workload.ForgeReply, "org6"}, {workload.PartialVotes, "org5"}} {
-		setMode(step[0])
-		c.decide("member", "remove", step[1])
-	}
-	requireVoters(0, 1, 2, 3)
-	require.Contains(t, c.requireExitStatus(exitUsage, 0, "member", "remove", "org4"), "3 voters, expected at least 4")
-
 	// The first returns with the replica that it kept running, the second with its old disk, the third with none.
+	setMode(workload.StaleRead)
+	c.decide("member", "remove", "org5") // Among seven, this is an expulsion.
+	requireVoters(0, 1, 2, 3, 5, 7)
+	require.Equal(t, 5, c.getGovernance().QuorumSize)
+	setMode(workload.ForgeReply)
+	c.approveAddition(4)
+	c.waitUntilVoting(4)
+	setMode(workload.PartialVotes)
+	c.decide("member", "expel", "org6")
 	setMode(workload.ForgeReply)
 	c.KillReplicas(5)
 	c.WipeReplicas(6)
-	c.approveAddition(4)
-	c.waitUntilVoting(4)
 	for _, member := range []int{5, 6} {
 		c.approveAddition(member)
 		c.getGovernance()
@@ -96,6 +96,7 @@ func TestMemberListChangesUnderLoadWithByzantineReplica(t *testing.T) {
 		c.StartReplicas(member)
 		c.waitUntilVoting(member)
 	}
+	c.decide("member", "remove", "org8")
 	requireVoters(endtoend.AllMembers...)
 	requireDenied(t, grantee, sharedKey)
 
@@ -213,13 +214,15 @@ func TestReplacementAndAddressChange(t *testing.T) {
 	c.KillIssuers(6)
 	gateway := agenttest.StartAgent(t, agent.Config{ClientConfigPath: c.getPath(0, provisioning.ClientConfigFile)})
 	gateway.Require(t, http.StatusForbidden, http.MethodGet, "sys/mounts/org8", "")
-	added := c.addNewCompany("--replace", "org7")
+	added := c.addNewCompany()
+	c.decide("member", "expel", "org7")
 	gateway.Require(t, http.StatusOK, http.MethodGet, "auth/token/lookup-self", "")
 	gateway.Require(t, http.StatusOK, http.MethodGet, "sys/mounts/org8", "")
 	require.Equal(t, []int{0, 1, 2, 3, 4, 5, added}, c.listVoters())
 	c.StartIssuers(5)
 	c.StartReplicas(5)
 	c.waitUntilVoting(5)
+	c.decide("member", "remove", "org7")
 	endtoend.WaitUntil(t, func() error {
 		_, err := c.loadTrust(5).GetTrustDomain("org8")
 		return err

@@ -40,7 +40,7 @@ func replaceLastCompany(book *runbook, candidate *company) {
 	approvers, replaced := book.companies[:lastIndex], book.companies[lastIndex]
 	candidate.requireCommand(`cp "$DIR/company.json" .`)
 	book.sendFile(candidate, "company.json")
-	for _, c := range approvers {
+	for _, c := range append([]*company{candidate}, approvers...) {
 		c.variables["OLD_COMPANY"] = replaced.name
 	}
 	book.runNextBlock(heading, approvers...)
@@ -52,5 +52,6 @@ func replaceLastCompany(book *runbook, candidate *company) {
 	book.runNextBlock(heading, candidate)
 	book.runNextBlock(heading, candidate)
 	book.waitUntilHealthy()
+	book.runNextBlock(heading, book.companies...)
 	replaced.runBlock("systemctl stop heptad-replica\nsystemctl stop heptad-issuer")
 }

@@ -82,7 +82,7 @@ func (d *drill) requireOnlyOwnOperatorFetches() {
 	require.ErrorContains(t, fetchPart(workloadConfig.CredentialFile, 0, 1), "reason=not_admitted")
 }
 
-// requireRemovalSurvivesRestore removes org7 after the backup, which leaves six members and q = 4.
+// requireRemovalSurvivesRestore expels org7 after the backup, which leaves six voters and q = 5.
 func (d *drill) requireRemovalSurvivesRestore(source string) {
 	t, members := d.t, endtoend.AllMembers[:6]
 	d.KillReplicas(6)
@@ -101,15 +101,15 @@ func (d *drill) requireRemovalSurvivesRestore(source string) {
 		"--dir", d.Companies[6].Directory, "--source", source, "--output", d.getPath("plan.bin"))
 	d.requireRefusal("the plan has member list version 0", 0, d.buildApproveCommand(0, source)...)
 	d.RequireCommand(0, "restore", "plan", "--dir", d.Companies[0].Directory, "--source", source, "--output", d.getPath("plan.bin"))
-	for member := range 4 {
+	for member := range 5 {
 		d.RequireCommand(member, d.buildApproveCommand(member, source)...)
 	}
 	for _, member := range members {
-		d.RequireCommand(member, d.buildApplyCommand(member, source, 0, 1, 2, 3)...)
+		d.RequireCommand(member, d.buildApplyCommand(member, source, 0, 1, 2, 3, 4)...)
 	}
 	d.StartIssuers(members...)
-	d.StartReplicas(members[:4]...)
-	for _, member := range members[4:] {
+	d.StartReplicas(members[:5]...)
+	for _, member := range members[5:] {
 		require.NoError(t, d.Companies[member].Replica.Start()) // It may not listen before the confirmation.
 		d.RequireCommand(member, d.buildRootCommand(member, "confirm")...)
 	}
