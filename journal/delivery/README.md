@@ -57,3 +57,4 @@
 | [1826-timers-by-company](1826-timers-by-company.md) | One company's expiries delayed every company's in the change log (`soak-5`) |
 | [2250-imported-numbers-after-a-grant](2250-imported-numbers-after-a-grant.md) | A grant shifted the version numbers of imported keys |
 | [2251-translation-of-vault-policies](2251-translation-of-vault-policies.md) | Translating Vault's policies without widening access |
+| [2252-time-of-a-migration](2252-time-of-a-migration.md) | Where the time of a migration goes |
