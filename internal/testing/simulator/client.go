@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore"
-	"github.com/rivenmoor/heptad/internal/core/router"
+	"github.com/rivenmoor/heptad/internal/core/host"
+	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -27,9 +28,12 @@ const (
 
 var errConnectionRefused = errors.New("no replica listens at the address")
 
-// client drives one clientcore.Host, as internal/network/connpool does. Its clock has no offset.
+// client is one host. Its clock has no offset.
 type client struct {
-	name     string
+	name string
+	path hostPath
+	// One of these two is set, by Options.UsesExchange.
+	exchange *exchangeHost
 	host     *clientcore.Host
 	keys     []pkitest.Key
 	sessions []*clientcore.Session // By key.
@@ -61,14 +65,20 @@ type client struct {
 // newClient returns a host with one session per key.
 func (s *Simulation) newClient(name string, keys ...pkitest.Key) *client {
 	keySeed := s.random.drawSecret()
-	added := &client{name: name, keys: keys, host: clientcore.NewHost(clientcore.Config{
-		ClusterID: s.genesis.ClusterID, Members: s.genesis.Epoch.MemberList, Seed: s.random.drawSecret(),
-		HostKey: signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:])),
-	})}
-	for _, key := range keys {
-		added.sessions = append(added.sessions, added.host.NewSession(key.Credential))
+	added, seed := &client{name: name, keys: keys}, s.random.drawSecret()
+	clusterID, members := s.genesis.ClusterID, s.genesis.Epoch.MemberList
+	hostKey := signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:]))
+	if s.options.UsesExchange {
+		added.exchange = s.newExchangeHost(added, host.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey})
+		added.path = added.exchange
+	} else {
+		added.host = clientcore.NewHost(clientcore.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey})
+		added.path = streamHost{Host: added.host, simulation: s, client: added}
+		for _, key := range keys {
+			added.sessions = append(added.sessions, added.host.NewSession(key.Credential))
+		}
+		s.addRouter(added)
 	}
-	s.addRouter(added)
 	s.hosts = append(s.hosts, added)
 	return added
 }
@@ -95,27 +105,18 @@ func (s *Simulation) flushClient(sender *client) {
 	if sender.isPaused {
 		return
 	}
-	var effects router.Effects
-	sender.router.TakeEffects(s.GetTime(), &effects)
-	for _, unflushed := range effects.UnflushedGateways {
-		unflushed.Flush()
-	}
+	effects := sender.path.takeEffects()
 	s.checkMemberCounters(sender)
-	if adopted := effects.AdoptedMembers; adopted != nil {
+	if adopted := effects.adoptedMembers; adopted != nil {
 		if s.tracef("%s adopts member list version=%d", sender.name, adopted.Version); !s.ledger.getLatestEpoch().Includes(adopted) {
 			s.failf(RuleRetiredKey, "%s adopted a member list of version=%d that the log does not hold", sender.name, adopted.Version)
 		}
 	}
-	if !effects.Deadline.IsZero() {
-		s.scheduleClientTimer(sender, effects.Deadline.Sub(s.GetTime()))
+	if !effects.deadline.IsZero() {
+		s.scheduleClientTimer(sender, effects.deadline.Sub(s.GetTime()))
 	}
-	for _, hints := range effects.Hints {
-		if sender.onHints != nil {
-			sender.onHints(hints)
-		}
-	}
-	for _, completed := range effects.Completed {
-		switch owner := completed.Owner.(type) {
+	for _, completed := range effects.completed {
+		switch owner := completed.(type) {
 		case *Write:
 			s.finishWrite(owner)
 		case *Read:
@@ -152,6 +153,8 @@ type Write struct {
 	// Request is the latest attempt, which may be a frame. It is nil until the host has sent one.
 	Request *operation.Request
 
+	// exchange replaces core unless it is nil.
+	exchange       *host.Write
 	core           clientcore.Write
 	name           string
 	client         *client
@@ -167,6 +170,21 @@ type Write struct {
 
 // IsAbandoned implements hostapi.Owner.
 func (*Write) IsAbandoned() bool { return false }
+
+// getFrame returns the part of the write that both request paths have.
+func (w *Write) getFrame() *writeframe.Write {
+	if w.exchange != nil {
+		return &w.exchange.Write
+	}
+	return &w.core.Write
+}
+
+func (w *Write) getError() error {
+	if w.exchange != nil {
+		return w.exchange.Err
+	}
+	return w.core.Err
+}
 
 // startWrite sends a transaction or, if that is nil, a membership command.
 func (s *Simulation) startWrite(sender *client, transaction *wire.Transaction, command *wire.MembershipCommand, timeout time.Duration) *Write {
@@ -190,18 +208,22 @@ func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, c
 		write.deadline = write.deadline.Add(time.Nanosecond)
 	}
 	s.writesByDeadline[write.deadline.UnixNano()] = write
-	write.core.Owner, write.core.Deadline = write, write.deadline
+	if s.options.UsesExchange {
+		write.exchange = &host.Write{}
+	}
+	frame := write.getFrame()
+	frame.Deadline = write.deadline
 	if transaction != nil {
-		write.core.Transaction, write.core.IsCommand = wire.Encode(transaction), transaction.Operations[0].GetRevoke() != nil
+		frame.Transaction, frame.IsCommand = wire.Encode(transaction), transaction.Operations[0].GetRevoke() != nil
 	} else {
-		write.core.MembershipCommand, write.core.IsCommand = wire.Encode(command), true
+		frame.MembershipCommand, frame.IsCommand = wire.Encode(command), true
 	}
 	s.tracef("%s begins %.150v %v", write.name, transaction, command)
-	sender.host.StartWrite(s.GetTime(), drawElement(s.random, sender.sessions...), &write.core)
+	sender.path.startWrite(write, s.random.IntN(len(sender.keys)))
 	if timeout < longDeadline {
 		s.scheduleAfter(timeout, func() {
 			if !write.IsDone {
-				sender.host.Cancel(&write.core.Operation)
+				sender.path.cancelWrite(write)
 				s.finishWrite(write)
 			}
 		})
@@ -209,13 +231,20 @@ func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, c
 	return write
 }
 
-// registerWrites tells the model of each attempt that a host signs. A write's deadline identifies it.
+// registerWrites is registerWrite for an encoded wire.ClientMessage.
 func (s *Simulation) registerWrites(sender *client, encoded []byte) {
 	message := &wire.ClientMessage{}
-	if message.UnmarshalVTUnsafe(encoded) != nil || message.GetWrite() == nil || bytes.Equal(message.GetWrite(), sender.lastRequest) {
+	if message.UnmarshalVTUnsafe(encoded) == nil {
+		s.registerWrite(sender, message.GetWrite())
+	}
+}
+
+// registerWrite tells the model of each attempt that a host signs. A write's deadline identifies it.
+func (s *Simulation) registerWrite(sender *client, encoded []byte) {
+	if encoded == nil || bytes.Equal(encoded, sender.lastRequest) {
 		return
 	}
-	sender.lastRequest = message.GetWrite()
+	sender.lastRequest = encoded
 	request, err := operation.DecodeRequest(sender.lastRequest, s.genesis.ClusterID, s.verifier)
 	if err != nil {
 		s.failf(RuleReplicaFailure, "%s sent an invalid request: %v", sender.name, err)
@@ -226,7 +255,8 @@ func (s *Simulation) registerWrites(sender *client, encoded []byte) {
 	}
 	for _, attempt := range request.Writes {
 		write := s.writesByDeadline[attempt.Body.DeadlineNs]
-		if write == nil || !bytes.Equal(attempt.Body.Transaction, write.core.Transaction) || !bytes.Equal(attempt.Body.MembershipCommand, write.core.MembershipCommand) {
+		if write == nil || !bytes.Equal(attempt.Body.Transaction, write.getFrame().Transaction) ||
+			!bytes.Equal(attempt.Body.MembershipCommand, write.getFrame().MembershipCommand) {
 			s.failf(RuleExactlyOnce, "%s signed a write with deadline=%d that its caller did not start", sender.name, attempt.Body.DeadlineNs)
 			return
 		}
@@ -237,14 +267,14 @@ func (s *Simulation) registerWrites(sender *client, encoded []byte) {
 
 func (s *Simulation) finishWrite(write *Write) {
 	write.client.activeWriteCount--
-	if write.IsDone = true; write.core.Outcome != nil {
-		write.Result = &write.core.Result
+	if write.IsDone = true; write.getFrame().Outcome != nil {
+		write.Result = &write.getFrame().Result
 		s.statistics.WriteCount++
 		s.checkReceipt(write)
 	} else if write.deadline.Sub(s.GetTime()) > longDeadline/2 {
-		s.checkClientError(write.client, write.name, write.startTime, write.core.Err)
+		s.checkClientError(write.client, write.name, write.startTime, write.getError())
 	}
-	s.tracef("%s ends code=%s sequence=%d error=%v", write.name, write.Result.GetCode(), write.Result.GetSequence(), write.core.Err)
+	s.tracef("%s ends code=%s sequence=%d error=%v", write.name, write.Result.GetCode(), write.Result.GetSequence(), write.getError())
 	if write.onDone != nil {
 		write.onDone()
 	}
@@ -255,6 +285,8 @@ type Read struct {
 	// Result is nil until a quorum has answered.
 	Result *wire.QueryResult
 
+	// One of these two is the latest attempt.
+	exchange      *host.Read
 	core          *clientcore.Read
 	name          string
 	client        *client
@@ -290,12 +322,19 @@ func (s *Simulation) newRead(sender *client, query *wire.Query) *Read {
 // submitRead takes isExempt as clientcore.Host.StartRead does.
 func (s *Simulation) submitRead(read *Read, isExempt bool) {
 	read.startTime = s.GetTime()
-	read.core = &clientcore.Read{Operation: clientcore.Operation{Owner: read}, Message: wire.Read{Query: read.query}}
-	read.client.host.StartRead(s.GetTime(), drawElement(s.random, read.client.sessions...), read.core, isExempt)
+	read.client.path.startRead(read, s.random.IntN(len(read.client.keys)), isExempt)
+}
+
+func (r *Read) getOutcome() (result []byte, lastChange uint64, epoch *membership.Epoch, err error) {
+	if r.exchange != nil {
+		return r.exchange.Result, r.exchange.LastChange, r.exchange.Epoch, r.exchange.Err
+	}
+	return r.core.Result, r.core.LastChange, r.core.Epoch, r.core.Err
 }
 
 func (s *Simulation) finishRead(read *Read) {
-	if err := read.core.Err; err != nil {
+	result, lastChange, epoch, err := read.getOutcome()
+	if err != nil {
 		s.tracef("%s fails: %v", read.name, err)
 		if errors.Is(err, clientcore.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {
 			return
@@ -308,12 +347,12 @@ func (s *Simulation) finishRead(read *Read) {
 		return
 	}
 	read.Result = &wire.QueryResult{}
-	if err := read.Result.UnmarshalVT(read.core.Result); err != nil {
+	if err := read.Result.UnmarshalVT(result); err != nil {
 		s.failf(RuleLinearizability, "%s accepted a result that does not decode: %v", read.name, err)
 	}
-	s.tracef("%s ends code=%s last_change=%d", read.name, read.Result.Code, read.core.LastChange)
+	s.tracef("%s ends code=%s last_change=%d", read.name, read.Result.Code, lastChange)
 	s.statistics.ReadCount++
-	s.checkRead(read, read.core.Epoch)
+	s.checkRead(read, epoch)
 	if read.onDone != nil {
 		read.onDone()
 	}
@@ -346,7 +385,7 @@ func (s *Simulation) canClockStepsCauseRefusal(members *membership.MemberList, s
 
 // checkMemberCounters requires that a host has named no correct member as a liar.
 func (s *Simulation) checkMemberCounters(sender *client) {
-	for member, counters := range sender.host.GetMemberCounters() {
+	for member, counters := range sender.path.GetMemberCounters() {
 		if counters.OutvotedCount+counters.ForgedCount > 0 && !s.companies[member].machine.isByzantine {
 			s.failf(RuleFalseAccusation, "%s has outvoted_count=%d forged_count=%d for correct member=%d", sender.name, counters.OutvotedCount, counters.ForgedCount, member)
 		}
@@ -356,7 +395,7 @@ func (s *Simulation) checkMemberCounters(sender *client) {
 // countRejectedReplies returns the replies that hosts did not count.
 func (s *Simulation) countRejectedReplies() (rejectedCount uint64) {
 	for _, sender := range s.hosts {
-		counters := sender.host.GetStatistics()
+		counters := sender.path.GetStatistics()
 		rejectedCount += counters.MalformedReplyCount + counters.WrongEpochReplyCount + counters.InactiveKeyReplyCount +
 			counters.InvalidSignatureReplyCount
 	}

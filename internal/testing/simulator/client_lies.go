@@ -162,20 +162,13 @@ func (a *adversary) alterReplicaMessage(c *clientConnection, encoded []byte) [][
 
 // alterAnswer replaces each statement of a liar's answer, and adds the results even if nobody asked for them.
 func (a *adversary) alterAnswer(c *clientConnection, frame *wire.ReadFrame, answer *wire.FrameAnswer) {
-	s, source := a.simulation, c.socket.owner
+	source := a.selectAnswerSource(c.socket.owner)
 	if a.replyStrategy == copyLaggingReplica {
-		for _, other := range s.machines {
-			if running := other.process; running != nil && running.canServe() && running.node.GetExecutedSequence() < source.node.GetExecutedSequence() {
-				source = running
-			}
-		}
 		epoch := source.node.GetServingState().Epoch
-		answer.EpochDigest, answer.Sequence = epoch.Digest[:], source.node.GetExecutedSequence()
+		answer.EpochDigest = epoch.Digest[:]
 		a.bindToEpoch(c, epoch)
 	}
-	if a.replyStrategy == stateFutureFloors { // Correct members hold a request for such a block, and refuse a later one at once.
-		answer.Sequence = source.node.GetExecutedSequence() + 1 + a.random.Uint64N(wire.MaxHealthyLag)
-	}
+	answer.Sequence = a.selectFalseSequence(source, answer.Sequence)
 	reads, _ := wire.SplitPacked(nil, frame.Reads) // The front end has answered the frame.
 	var results []byte
 	answer.Statements = slices.Clone(answer.Statements)
@@ -197,11 +190,41 @@ func (a *adversary) buildReadAnswer(c *clientConnection, source *process, encode
 	read := &wire.Read{}
 	_ = read.UnmarshalVT(encoded) // A malformed read has no session or no query.
 	reader := c.GetIdentity(read.Session, a.simulation.GetTime())
-	if reader == nil || read.Query == nil {
+	return a.buildFalseAnswer(source, reader, read.Query)
+}
+
+// selectAnswerSource returns the replica whose state a liar answers from.
+func (a *adversary) selectAnswerSource(liar *process) (source *process) {
+	source = liar
+	for _, other := range a.simulation.machines {
+		running := other.process
+		isUsable := a.replyStrategy == copyLaggingReplica && running != nil && running.canServe()
+		if isUsable && running.node.GetExecutedSequence() < source.node.GetExecutedSequence() {
+			source = running
+		}
+	}
+	return source
+}
+
+// selectFalseSequence returns the block that a liar names in place of sequence.
+func (a *adversary) selectFalseSequence(source *process, sequence uint64) uint64 {
+	switch a.replyStrategy {
+	case copyLaggingReplica:
+		return source.node.GetExecutedSequence()
+	case stateFutureFloors: // Correct members hold a request for such a block, and refuse a later one at once.
+		return source.node.GetExecutedSequence() + 1 + a.random.Uint64N(wire.MaxHealthyLag)
+	default:
+		return sequence
+	}
+}
+
+// buildFalseAnswer returns nil if source cannot answer the query.
+func (a *adversary) buildFalseAnswer(source *process, reader *membership.Identity, query *wire.Query) *wire.ReadAnswer {
+	if reader == nil || query == nil {
 		return nil
 	}
-	answer, err := source.node.Read(reader, read.Query, mvcc.Latest, true)
-	switch key := string(wire.Encode(read.Query)); {
+	answer, err := source.node.Read(reader, query, mvcc.Latest, true)
+	switch key := string(wire.Encode(query)); {
 	case err != nil:
 		return nil
 	case a.replyStrategy == forgeReplies, a.replyStrategy == stateFutureFloors:

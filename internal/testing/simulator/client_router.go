@@ -38,28 +38,14 @@ func (r *clientRouter) findGateway(dial *router.Dial) *gatewayMachine {
 }
 
 func (r *clientRouter) DialGateway(dial *router.Dial) {
-	s, target := r.simulation, r.findGateway(dial)
+	s, sender, target := r.simulation, r.client, r.findGateway(dial)
 	r.dialCount++
-	deadline := s.now + authenticationTimeout
-	s.scheduleAfter(4*s.drawLinkLatency(nil, &process{machine: target.replica}), func() { r.connectGateway(dial, target, deadline) })
-}
-
-func (r *clientRouter) connectGateway(dial *router.Dial, target *gatewayMachine, deadline time.Duration) {
-	s, sender := r.simulation, r.client
 	end := func(cause error) {
 		s.tracef("%s has no connection to %s: %v", sender.name, target.name, cause)
 		r.HandleGatewayEnded(s.GetTime(), dial, cause)
 		s.flushClient(sender)
 	}
-	switch g := target.findProcess(); {
-	case g == nil || sender.hasNoRoute || (g.owner != nil && sender.hasOnlySeparateGateways):
-		end(errConnectionRefused)
-	case g.isFrozen() && s.now < deadline:
-		s.scheduleAfter(retransmissionInterval, func() { r.connectGateway(dial, target, deadline) })
-	case g.isFrozen():
-		end(errDialTimeout)
-	default:
-		s.tracef("%s connects to %s", sender.name, target.name)
+	s.dialGateway(sender, target, end, func(g *gatewayProcess) {
 		conn := g.acceptHost(sender)
 		conn.isBlocked, conn.handleClose = func() bool { return sender.isPaused }, func() { end(errSocketClosed) }
 		conn.receivePackets(func(packet channel.Packet) error {
@@ -72,7 +58,7 @@ func (r *clientRouter) connectGateway(dial *router.Dial, target *gatewayMachine,
 			conn.Close()
 		}
 		s.flushClient(sender)
-	}
+	})
 }
 
 // isPacketBlocked applies blockedMembers to every gateway.
@@ -93,21 +79,9 @@ func (k hostSink) QueuePacket(packet channel.Packet) {
 
 func (r *clientRouter) StartHandshake(handshake *router.Handshake) channel.Pipe {
 	s := r.simulation
-	end := &handshakeEnd{simulation: s, member: handshake.Member, run: func(task func()) { s.scheduleAfter(0, task) }}
-	end.send = func(token []byte) {
-		r.SendHandshake(s.GetTime(), handshake, token)
-		s.flushClient(r.client)
-	}
-	end.finish = func(flight *handshakeFlight) {
-		s.tracef("%s ends a handshake with member=%d has_succeeded=%t", r.client.name, handshake.Member, flight != nil)
-		if flight == nil {
-			r.EndHandshake(s.GetTime(), handshake, nil, errHandshakeFailed)
-		} else {
-			r.EndHandshake(s.GetTime(), handshake, flight.exporter, nil)
-		}
-		s.flushClient(r.client)
-	}
-	return end.start(r.client)
+	return s.startHostHandshake(r.client, handshake.Member,
+		func(token []byte) { r.SendHandshake(s.GetTime(), handshake, token) },
+		func(exporter channel.Exporter, err error) { r.EndHandshake(s.GetTime(), handshake, exporter, err) })
 }
 
 // pauseClient freezes a host that uses gateways. Its timer fires before it reads what has arrived meanwhile.

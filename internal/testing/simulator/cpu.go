@@ -13,6 +13,8 @@ type cpu struct {
 	cpuTasks []func()
 	// cpuCost is that of the task that runs.
 	cpuCost time.Duration
+	// unflushedSockets have messages of that task.
+	unflushedSockets []*socket
 }
 
 // runOnCPU flushes the front end's effects once the time that task has added to cpuCost has passed.
@@ -36,7 +38,20 @@ func (p *process) runCPUTasks() {
 	}
 }
 
+// flushAfterTask sends a socket's messages once the running task has taken its time, or at once without one.
+func (p *process) flushAfterTask(unflushed *socket) {
+	if len(p.cpuTasks) == 0 {
+		unflushed.Flush()
+	} else {
+		p.unflushedSockets = append(p.unflushedSockets, unflushed)
+	}
+}
+
 func (p *process) finishCPUTask() {
 	p.worker.Flush(nil)
+	for _, unflushed := range p.unflushedSockets {
+		unflushed.Flush()
+	}
+	p.unflushedSockets = nil
 	p.cpuTasks = p.cpuTasks[1:]
 }

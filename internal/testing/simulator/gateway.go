@@ -18,8 +18,9 @@ type gatewayMachine struct {
 	replica *machine
 	// running is nil while a separate gateway is stopped. That of an embedded one ends with its owner.
 	running *gatewayProcess
-	// tamper, if set, makes the gateway Byzantine.
-	tamper tamperFunc
+	// tamper, or with Options.UsesExchange tamperItem, makes the gateway Byzantine.
+	tamper     tamperFunc
+	tamperItem itemTamperFunc
 	// uplink, if not nil, limits the links that are opened from then on.
 	uplink *shaper
 }
@@ -29,10 +30,12 @@ type gatewayProcess struct {
 	*gatewayMachine
 	simulation *Simulation
 	// owner is nil for a separate gateway.
-	owner   *process
-	core    *gateway.Switch
-	links   []*gatewayLink // By member.
-	sockets []*socket
+	owner *process
+	// One of these two is set, by Options.UsesExchange.
+	exchange *exchangeGateway
+	core     *gateway.Switch
+	links    []*gatewayLink // By member.
+	sockets  []*socket
 
 	isPaused bool
 	// tickEndTime is when the last held reply will have been released.
@@ -81,8 +84,12 @@ func (s *Simulation) listGateways() []*gatewayMachine {
 
 func (s *Simulation) startGateway(target *gatewayMachine, owner *process) {
 	if target.findProcess() == nil {
-		core := gateway.NewSwitch(target.replica.member, func() gateway.Members { return s.ledger.getLatestEpoch() })
-		target.running = &gatewayProcess{gatewayMachine: target, simulation: s, owner: owner, core: core, links: make([]*gatewayLink, len(s.companies))}
+		g := &gatewayProcess{gatewayMachine: target, simulation: s, owner: owner}
+		if target.running, g.links = g, make([]*gatewayLink, len(s.companies)); s.options.UsesExchange {
+			g.exchange = newExchangeGateway(g)
+		} else {
+			g.core = gateway.NewSwitch(target.replica.member, func() gateway.Members { return s.ledger.getLatestEpoch() })
+		}
 	}
 }
 
@@ -164,6 +171,18 @@ func (g *gatewayProcess) openLink(target *process) {
 	accepted.isReachable = dialed.isReachable
 	link, effects := g.adoptSocket(dialed), &gateway.Effects{}
 	link.shaper = g.uplink
+	forgetLink := func() {
+		s.tracef("%s loses its link to %s", g.name, target.name)
+		g.links[target.member] = nil
+	}
+	s.tracef("%s links to %s", g.name, target.name)
+	g.links[target.member] = &gatewayLink{packetSocket: link, lastReachableTime: s.now}
+	if g.exchange != nil {
+		link.handleClose = forgetLink
+		target.exchange.acceptLink(accepted, g.replica.member)
+		g.exchange.adoptLink(dialed, target.member)
+		return
+	}
 	link.receivePackets(func(packet channel.Packet) error {
 		effects.Now = s.GetTime()
 		if g.core.HandleLinkPacket(target.member, packet, effects); packet.Group != 0 {
@@ -173,12 +192,9 @@ func (g *gatewayProcess) openLink(target *process) {
 		return nil
 	}, effects.Flush)
 	link.handleClose = func() {
-		s.tracef("%s loses its link to %s", g.name, target.name)
-		g.links[target.member] = nil
+		forgetLink()
 		g.applyEffects(func(effects *gateway.Effects) { g.core.SetLink(target.member, nil, effects) })
 	}
-	s.tracef("%s links to %s", g.name, target.name)
-	g.links[target.member] = &gatewayLink{packetSocket: link, lastReachableTime: s.now}
 	target.acceptLink(&packetSocket{socket: accepted}, g.replica.member)
 	g.applyEffects(func(effects *gateway.Effects) { g.core.SetLink(target.member, link, effects) })
 }
@@ -195,13 +211,18 @@ func (g *gatewayProcess) scheduleTick() {
 	}
 }
 
+func (g *gatewayProcess) newHostSockets() (dialed, accepted *socket) {
+	dialed, accepted = g.simulation.newSocketPair(nil, g.owner)
+	dialed.isReachable = func() bool { return true }
+	accepted.isReachable = dialed.isReachable
+	return dialed, g.adoptSocket(accepted).socket
+}
+
 // acceptHost returns the host's end of a new connection.
 func (g *gatewayProcess) acceptHost(sender *client) *packetSocket {
 	s := g.simulation
-	dialed, accepted := s.newSocketPair(nil, g.owner)
-	dialed.isReachable = func() bool { return true }
-	accepted.isReachable = dialed.isReachable
-	c := &hostConnection{packetSocket: g.adoptSocket(accepted), gateway: g}
+	dialed, accepted := g.newHostSockets()
+	c := &hostConnection{packetSocket: &packetSocket{socket: accepted}, gateway: g}
 	c.shaper = &sender.downlink
 	g.applyEffects(func(effects *gateway.Effects) {
 		c.core = g.core.AddHost(c, func() { c.isAuthenticated = true }, effects)

@@ -16,6 +16,8 @@ type GatewayOptions struct {
 	HasLies bool
 	// ExtraHostCount is added to the size of the fleet that replicas report.
 	ExtraHostCount int
+	// Tick is how long an event loop of a gateway or replica collects messages, with Options.UsesExchange.
+	Tick time.Duration
 }
 
 // drawGatewayOptions has its own stream, so a seed's other options do not depend on it.
@@ -44,6 +46,12 @@ func (s *Simulation) scheduleGatewayFault() {
 func (s *Simulation) injectGatewayFault(target *gatewayMachine) {
 	isSeparate := target.replica.gateway != target
 	if s.options.Gateways.HasLies && (isSeparate || target.replica.isByzantine) && s.faultRandom.drawBool(0.6) {
+		if s.options.UsesExchange {
+			lie := drawElement(s.faultRandom, itemLies...)
+			s.tracef("FAULT %s target=%s", lie.name, target.name)
+			target.tamperItem = lie.build(s)
+			return
+		}
 		lie := drawElement(s.faultRandom, gatewayLies...)
 		victims := drawElement(s.faultRandom, ^quorum.MemberSet(0), quorum.MemberSet(s.faultRandom.Uint64()))
 		s.tracef("FAULT %s target=%s victims=%b", lie.name, target.name, victims&(1<<len(s.companies)-1))

@@ -10,6 +10,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 )
 
+// FirstExchangeSeed and all later seeds have Options.UsesExchange.
+const FirstExchangeSeed = 10_000_000_000
+
 // Options defines one simulation. DefaultOptions and DrawOptions return complete values.
 type Options struct {
 	Seed        uint64
@@ -18,6 +21,8 @@ type Options struct {
 	SpareCount int
 	// HasSeparateStreams gives each component its own random stream. Regression seeds and scripts rely on a shared one.
 	HasSeparateStreams bool
+	// UsesExchange selects the request path of docs/internals/request-path.md.
+	UsesExchange bool
 	// Trace, if not nil, receives one line per event.
 	Trace io.Writer
 
@@ -169,6 +174,10 @@ func DrawOptions(seed uint64) Options {
 	}
 	if seed >= FirstSteeringSeed {
 		options.drawSteeringLies()
+	}
+	if seed >= FirstExchangeSeed {
+		options.UsesExchange, options.HasByzantineHost = true, false
+		options.Gateways.Tick = drawElement(r, 0, millisecond)
 	}
 	return options
 }

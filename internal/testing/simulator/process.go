@@ -219,7 +219,7 @@ func (p *process) flushEffects() {
 	}
 	if len(effects.SignedBlocks)+len(effects.RefusedRequests) > 0 {
 		blocks, refused := slices.Clone(effects.SignedBlocks), slices.Clone(effects.RefusedRequests)
-		p.runOnCPU(func() { p.frontend.HandleOutcomes(blocks, refused, &p.worker.Effects) })
+		p.runOnCPU(func() { p.handleOutcomes(blocks, refused) })
 	}
 	if effects.HasReadStateChanged {
 		if !p.isByzantine {
@@ -228,7 +228,7 @@ func (p *process) flushEffects() {
 			p.node.GetServingState().PreparedWrites = nil
 		}
 		p.followMembers()
-		p.frontend.HandleReadStateChange(p.readClock())
+		p.handleReadStateChange()
 	}
 	if effects.InterimKeyRequest != nil {
 		p.scheduleInterimKeyCreation(*effects.InterimKeyRequest)

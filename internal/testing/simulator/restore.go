@@ -157,7 +157,7 @@ func (s *Simulation) sendStatements(owner *company, operator *client, statements
 	}
 	write.onDone = func() {
 		if write.Result == nil {
-			s.failf(RuleLiveness, "%s ended with an error: %v", write.name, write.core.Err)
+			s.failf(RuleLiveness, "%s ended with an error: %v", write.name, write.getError())
 		} else if len(statements) > 1 {
 			s.sendStatements(owner, operator, statements[1:])
 		} else {

@@ -22,6 +22,8 @@ const connectionLimit = 1 << 12
 // server drives the product's front end. With process, it implements frontend.Driver.
 type server struct {
 	cpu
+	// One of these two is set, by Options.UsesExchange.
+	exchange    *exchangeServer
 	frontend    *frontend.Server
 	credentials *service.Credentials
 	// worker also collects the effects of the readers and timers, which share its core.
@@ -30,6 +32,9 @@ type server struct {
 	// watches is nil without Options.ServesWatches.
 	watches                              *watching.Tracker
 	isHintRoundScheduled, withholdsHints bool
+
+	// alterItem, if set, returns what an exchangeServer sends on a link instead of an item.
+	alterItem func(l *exchangeLink, original item) []item
 
 	links   *linkServer
 	sockets []*socket
@@ -76,18 +81,24 @@ func (p *process) openFrontend() {
 	if err != nil {
 		s.failf(RuleReplicaFailure, "%s: %v", p.name, err)
 	}
-	p.clientConnections = map[uint64]*clientConnection{}
-	p.frontend = frontend.NewServer(frontend.Config{
-		RequestVerifier: p.simulation.verifier,
-
-		Genesis: s.genesis, Self: p.member, Node: checkedNode{p.node, p}, Driver: p, ResumptionKey: resumptionKey,
-		WorkerCount: 1, RunsJobsInline: s.options.CPUCosts == CPUCosts{}, ConnectionLimit: connectionLimit,
-	}, p.readClock())
-	if s.options.ServesWatches {
+	if s.options.ServesWatches || s.options.UsesExchange {
 		p.watches = watching.NewTracker(p.node, p.scheduleHintRound)
 	}
-	p.scheduleTick()
-	p.openLinkServer()
+	if s.options.UsesExchange {
+		p.openExchangeServer(resumptionKey)
+	} else {
+		p.clientConnections = map[uint64]*clientConnection{}
+		p.frontend = frontend.NewServer(frontend.Config{
+			RequestVerifier: p.simulation.verifier,
+
+			Genesis: s.genesis, Self: p.member, Node: checkedNode{p.node, p}, Driver: p, ResumptionKey: resumptionKey,
+			WorkerCount: 1, RunsJobsInline: s.options.CPUCosts == CPUCosts{}, ConnectionLimit: connectionLimit,
+		}, p.readClock())
+		p.scheduleTick()
+		p.openLinkServer()
+	}
+	s.startGateway(p.gateway, p)
+	s.scheduleAfter(0, s.maintainGatewayLinks) // A gateway serves its first host after its first dials.
 }
 
 func (p *process) scheduleTick() {
@@ -105,7 +116,7 @@ func (p *process) scheduleHintRound() {
 	p.isHintRoundScheduled = true
 	p.scheduleAfter(watching.RoundInterval, func() {
 		p.runOnCPU(func() {
-			if p.isHintRoundScheduled = false; p.watches.RunRound(&p.worker.Effects) {
+			if p.isHintRoundScheduled = false; p.runHintRound() {
 				p.scheduleHintRound()
 			}
 		})
@@ -150,7 +161,7 @@ func (p *process) RecordRefusal(reason wire.RefusalReason, cause error) {
 // canServe reports whether the replica has keys with which a client would accept its binding (R3).
 func (p *process) canServe() bool {
 	serving, now := p.node.GetServingState(), p.simulation.GetTime()
-	return p.frontend.CheckServing(serving, now) == nil && p.binding.Channel.CheckValidity(now) == nil
+	return p.credentials.CheckServing(serving, now) == nil && p.binding.Channel.CheckValidity(now) == nil
 }
 
 // clientConnection is a replica's end of a host's connection. It implements frontend.Client.

@@ -24,8 +24,6 @@ func (p *process) openLinkServer() {
 	p.links.Terminator = terminator.New(p.links, &s.channelCounters)
 	p.links.ExtraHostCount = s.options.Gateways.ExtraHostCount
 	p.links.scheduleTick()
-	s.startGateway(p.gateway, p)
-	s.scheduleAfter(0, s.maintainGatewayLinks) // A gateway serves its first host after its first dials.
 }
 
 func (l *linkServer) scheduleTick() {

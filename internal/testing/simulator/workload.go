@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -63,16 +62,8 @@ func (s *Simulation) StartWorkload() {
 	}
 }
 
-// probe has a host compare the answers of all members. Only checkMemberCounters looks at its outcome.
-type probe struct{ clientcore.Probe }
-
-// IsAbandoned implements hostapi.Owner.
-func (*probe) IsAbandoned() bool { return false }
-
 func (s *Simulation) startProbe(sender *client) {
-	started := &probe{}
-	started.Owner = started
-	sender.host.StartProbe(s.GetTime(), sender.sessions[0], &started.Probe)
+	sender.path.startProbe()
 	s.flushClient(sender)
 }
 
