@@ -38,6 +38,8 @@ type scheduler struct {
 	now       time.Duration
 	tasks     taskHeap
 	nextOrder uint64
+	// simultaneousCount is the number of tasks that have run since now last advanced.
+	simultaneousCount int
 }
 
 func (s *scheduler) scheduleAfter(delay time.Duration, run func()) {
@@ -60,7 +62,9 @@ func (s *scheduler) runNextTask(limit time.Duration) bool {
 		return false
 	}
 	next := heap.Pop(&s.tasks).(task)
-	s.now = next.dueTime
+	if s.simultaneousCount++; next.dueTime > s.now {
+		s.now, s.simultaneousCount = next.dueTime, 0
+	}
 	next.run()
 	return true
 }

@@ -24,7 +24,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const verifierCapacity = 1 << 16
+const (
+	verifierCapacity = 1 << 16
+	// More than maxSimultaneousCount events at one time are a busy loop.
+	maxSimultaneousCount = 1 << 18
+)
 
 // Notice is a notice of a correct replica.
 type Notice struct {
@@ -254,7 +258,9 @@ func (s *Simulation) runUntil(limit time.Duration, isDone func() bool) (hasFinis
 		if !s.runNextTask(limit) {
 			break
 		}
-		s.statistics.EventCount++
+		if s.statistics.EventCount++; s.simultaneousCount > maxSimultaneousCount {
+			s.failf(RuleReplicaFailure, "%d consecutive events have not advanced the time", s.simultaneousCount)
+		}
 	}
 	return false
 }

@@ -44,6 +44,14 @@ func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {
 	}
 }
 
+// Seeds 1 and 5 of the range did not end while a member evaluated a held bulk read in a busy loop.
+func TestFixedSeedsWithIndependentRequests(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstExchangeSeed); seed < FirstExchangeSeed+16; seed++ {
+		runSeedInParallel(t, DrawOptions(seed))
+	}
+}
+
 func TestFixedSeedsWithSteeringLies(t *testing.T) {
 	t.Parallel()
 	options := DefaultOptions(7)
