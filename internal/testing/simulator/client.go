@@ -69,10 +69,12 @@ func (s *Simulation) newClient(name string, keys ...pkitest.Key) *client {
 	clusterID, members := s.genesis.ClusterID, s.genesis.Epoch.MemberList
 	hostKey := signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:]))
 	if s.options.UsesExchange {
-		added.exchange = s.newExchangeHost(added, host.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey})
+		config := host.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey}
+		added.exchange = s.newExchangeHost(added, config)
 		added.path = added.exchange
 	} else {
-		added.host = clientcore.NewHost(clientcore.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey})
+		config := clientcore.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey}
+		added.host = clientcore.NewHost(config)
 		added.path = streamHost{Host: added.host, simulation: s, client: added}
 		for _, key := range keys {
 			added.sessions = append(added.sessions, added.host.NewSession(key.Credential))
@@ -274,7 +276,8 @@ func (s *Simulation) finishWrite(write *Write) {
 	} else if write.deadline.Sub(s.GetTime()) > longDeadline/2 {
 		s.checkClientError(write.client, write.name, write.startTime, write.getError())
 	}
-	s.tracef("%s ends code=%s sequence=%d error=%v", write.name, write.Result.GetCode(), write.Result.GetSequence(), write.getError())
+	s.tracef("%s ends code=%s sequence=%d error=%v",
+		write.name, write.Result.GetCode(), write.Result.GetSequence(), write.getError())
 	if write.onDone != nil {
 		write.onDone()
 	}

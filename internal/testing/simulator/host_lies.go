@@ -41,10 +41,17 @@ type byzantineHost struct {
 	lastNumber    uint64
 	// handleReply gets each reply of a correct member.
 	handleReply func(message *wire.ReplicaMessage)
+
+	// With Options.UsesExchange, these replace sockets and earlierFrames.
+	links           []*byzantineLink
+	earlierContents []*wire.RequestContent
+	// statementCount counts the statements that members have sent.
+	statementCount int
 }
 
 func (s *Simulation) newByzantineHost(owner *company) *byzantineHost {
 	h := &byzantineHost{simulation: s, hostKey: signature.NewEd25519Signer(owner.GenerateKey()), sockets: make([]*socket, len(s.companies))}
+	h.links = make([]*byzantineLink, len(s.companies))
 	h.keys[ownSession] = owner.IssueFor(pki.RoleWorkload, "byzantine", s.GetTime(), pkitest.LongLifetime)
 	h.keys[revokedSession] = owner.IssueFor(pki.RoleWorkload, "revoked", s.GetTime(), pkitest.LongLifetime)
 	h.keys[foreignSession] = s.clients[0].keys[0]
@@ -63,7 +70,11 @@ func (s *Simulation) startByzantineHost() {
 		}
 	}
 	h.revokeSession()
-	s.scheduleEvery(hostLieInterval, h.sendLie)
+	if s.options.UsesExchange {
+		s.scheduleEvery(hostLieInterval/2, h.sendRequestLie)
+	} else {
+		s.scheduleEvery(hostLieInterval, h.sendLie)
+	}
 }
 
 func (h *byzantineHost) revokeSession() {

@@ -176,8 +176,7 @@ func DrawOptions(seed uint64) Options {
 		options.drawSteeringLies()
 	}
 	if seed >= FirstExchangeSeed {
-		options.UsesExchange, options.HasByzantineHost = true, false
-		options.Gateways.Tick = drawElement(r, 0, millisecond)
+		options.UsesExchange, options.Gateways.Tick = true, drawElement(r, 0, millisecond)
 	}
 	return options
 }
