@@ -37,3 +37,5 @@ Connections, TLS and links between sites. [The main index](../README.md) lists t
 | [1710-panic-after-a-lost-route](1710-panic-after-a-lost-route.md) | A host panicked 6 s after it lost its route (`fix6-21`) |
 | [2120-two-penalized-gateways](2120-two-penalized-gateways.md) | A channel alternated between two gateways that pass only probes |
 | [2283-fallback-ended-at-tcp](2283-fallback-ended-at-tcp.md) | The fallback between addresses ended at the TCP connection |
+| [2310-event-loop](2310-event-loop.md) | An event loop for the request path |
+| [2311-one-core-for-striped-links](2311-one-core-for-striped-links.md) | One core for striped links |

@@ -60,3 +60,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2402-the-assembling-gateway](2402-the-assembling-gateway.md) | Rounds and admission at the gateway |
 | [2420-one-timeout-and-one-budget](2420-one-timeout-and-one-budget.md) | A host with one timeout and one budget |
 | [2340-a-get-is-a-lookup](2340-a-get-is-a-lookup.md) | Evaluation in batches, with prefetching and caches that outlast a revocation |
+| [2312-shards-of-a-gateway](2312-shards-of-a-gateway.md) | The shards of a gateway |

@@ -271,7 +271,9 @@ func BenchmarkFanOut(b *testing.B) {
 		network = mustReturn(wan.Start([][]wan.Path{{{}, path}, {path, {}}}, 1))
 		defer network.Close()
 	}
-	loads := []fanOutCase{{HostCount: 1}, {HostCount: 16}, {HostCount: 1430, Rate: 10_000}, {HostCount: 1536, Rate: 27_000}}
+	loads := []fanOutCase{
+		{HostCount: 1}, {HostCount: 16}, {HostCount: 1430, Rate: 10_000}, {HostCount: 1536, Rate: 27_000},
+	}
 	for _, load := range loads {
 		for _, variant := range []struct {
 			name string
