@@ -235,7 +235,6 @@ func (h *Host) resendIfUseful(b *batch) {
 	canRepeat := original.needsResend && b.resendCount <= h.members.GetVoterCount()-h.members.GetQuorumSize()
 	if hasNewChannel || (canRepeat && h.takeRepetition(b.lane.getPurpose(), repairPriority)) {
 		b.resendCount++
-		b.race.isExcused = b.race.isExcused || hasNewChannel
 		h.sendRequest(b, original, h.gateways.current)
 	}
 }

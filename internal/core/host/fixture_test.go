@@ -36,12 +36,16 @@ const (
 var (
 	allMembers = replicatest.AllMembers
 	// A quorum takes 39 ms of siteRoundTrips.
-	localRoundTrips = [memberCount]time.Duration{ms, ms, ms, ms, ms, ms, ms}
+	localRoundTrips = repeatRoundTrip(ms)
 	siteRoundTrips  = [memberCount]time.Duration{ms, ms, 31 * ms, 31 * ms, 39 * ms, 39 * ms, 78 * ms}
 
 	errRefused = errors.New("connection refused")
 	errReset   = errors.New("connection reset")
 )
+
+func repeatRoundTrip(roundTrip time.Duration) [memberCount]time.Duration {
+	return [memberCount]time.Duration(slices.Repeat([]time.Duration{roundTrip}, memberCount))
+}
 
 // fixture drives one Host through real gateway cores to scripted replicas, on a simulated clock.
 type fixture struct {

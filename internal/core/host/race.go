@@ -29,8 +29,6 @@ type race struct {
 	isUndecided bool
 	// isSample is set if the copy was sent together with the original.
 	isSample bool
-	// isExcused is set if the original has lacked a channel.
-	isExcused bool
 	// decisionTime, unless it is zero, is when the copy decided its first operation, which is that at slot.
 	decisionTime time.Time
 	slot         int
@@ -77,7 +75,7 @@ func (h *Host) sendSampleIfDue(b *batch) {
 
 func (h *Host) sendCopy(b *batch, isSample bool) {
 	h.counters.CopyCount++
-	b.race = race{isUndecided: true, isSample: isSample, isExcused: b.race.isExcused}
+	b.race = race{isUndecided: true, isSample: isSample}
 	b.lane.copied = b
 	h.sendRequest(b, &b.spare, h.gateways.standby)
 	h.scheduleDeadline(h.getCopyFailureTime(b))
@@ -195,7 +193,7 @@ func (h *Host) isGatewayExcused(b *batch) bool {
 	if b.original.isRefused() {
 		unloaded = b.race.idleMembers
 	}
-	if !b.race.isExcused && h.hasCorrectMajority(unloaded) {
+	if h.hasCorrectMajority(unloaded) {
 		return false
 	}
 	if current.excuseTime.IsZero() {

@@ -365,3 +365,16 @@ func TestProbeComparesEveryMember(t *testing.T) {
 		require.Equal(t, member == 1, counters.LateCount == 1, "member %d", member)
 	}
 }
+
+func TestChannelsWithoutASessionGetOneExpiredProofPerRequest(t *testing.T) {
+	f := newColdFixture(t, localRoundTrips)
+	var gets []*operation
+	for index := range 20 {
+		key := f.Companies[0].IssueFor(pki.RoleOperator, fmt.Sprint(index), f.now.Add(-time.Hour), time.Minute)
+		gets = append(gets, f.startGet(f.host.NewSession(key.Credential)))
+	}
+	for _, get := range gets {
+		f.requireError(get, hostapi.ErrNotAdmitted)
+	}
+	require.Zero(t, f.countRequests(func(sent sentRequest) bool { return len(sent.control.Sessions) > 1 }))
+}

@@ -326,3 +326,19 @@ func TestR7RequestsStartAgainUnderAConfirmedMemberList(t *testing.T) {
 		return hasWrite(sent) && sent.content.MemberListVersion == 1 && sent.Members < 1<<6
 	}))
 }
+
+func TestReplayedBindingsDoNotReplaceLaterOnes(t *testing.T) {
+	f := newFixture(t, localRoundTrips)
+	notices := f.gateways[0].recordNotices()
+	f.bindTo(time.Minute, true, allMembers...)
+	f.requireSuccess(f.startGet(f.session))
+	f.runFor(2 * time.Minute)
+	earlier := slices.Clone(*notices)
+	f.bindTo(time.Hour, true, allMembers...)
+	f.requireSuccess(f.startGet(f.session))
+	for _, notice := range earlier {
+		f.gateways[0].sendItem(exchange.KindNotice, notice)
+	}
+	f.runFor(time.Second)
+	require.Zero(t, f.host.GetStatistics().InvalidBindingCount)
+}
