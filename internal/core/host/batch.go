@@ -215,7 +215,9 @@ func (h *Host) advanceSentBatch(b *batch) {
 	h.resendIfUseful(b)
 	if b.state == batchOverdue {
 		h.sendCopyIfDue(b)
-		h.releaseRefusedBatch(b)
+		if b.original.isEnded && !b.spare.isPending() && b.control == nil {
+			h.failBatch(b)
+		}
 	}
 }
 
@@ -236,23 +238,6 @@ func (h *Host) resendIfUseful(b *batch) {
 	if hasNewChannel || (canRepeat && h.takeRepetition(b.lane.getPurpose(), repairPriority)) {
 		b.resendCount++
 		h.sendRequest(b, original, h.gateways.current)
-	}
-}
-
-// releaseRefusedBatch frees the window of an overdue batch that its gateway has given up. The lane's newest such batch
-// goes on waiting for a copy, so that a gateway cannot stop F1 by refusing.
-func (h *Host) releaseRefusedBatch(b *batch) {
-	if !b.original.isEnded || b.control != nil || b.spare.isPending() {
-		return
-	}
-	if b.isInWindow {
-		h.leaveWindow(b)
-		if newest := b.lane.refused; newest == nil || newest.startTime.Before(b.startTime) {
-			b.lane.refused = b
-		}
-	}
-	if b.lane.refused != b || b.spare.isEnded && !b.race.isUndecided {
-		h.failBatch(b)
 	}
 }
 
@@ -318,7 +303,7 @@ func (h *Host) leaveWindow(b *batch) {
 func (h *Host) endBatch(b *batch) {
 	h.leaveWindow(b)
 	b.state = batchOver
-	for _, reference := range []**batch{&b.lane.repetition, &b.lane.copied, &b.lane.refused} {
+	for _, reference := range []**batch{&b.lane.repetition, &b.lane.copied} {
 		if *reference == b {
 			*reference = nil
 		}

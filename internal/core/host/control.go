@@ -139,6 +139,9 @@ func (h *Host) sendControl() {
 		return
 	}
 	h.announceHost(h.gateways.standby)
+	if !current.isAnnounced && h.hasOnlySingleCalls() {
+		h.announceHost(current)
+	}
 	for member := range h.channels.repairing.All() {
 		state := &h.channels.members[member]
 		for !state.repair.isEmpty() && h.isControlDue(state.repair) {
@@ -157,13 +160,13 @@ func (h *Host) sendControl() {
 	}
 }
 
-// announceHost sends an empty request through a new standby. A gateway closes a connection unless members tell it the
-// account of a request on it.
-func (h *Host) announceHost(standby *Connection) {
-	if standby.isConnected() && !standby.isAnnounced && h.hasQuorum(h.channels.authenticated) {
+// announceHost sends an empty request through a connection that has carried none to a quorum. A gateway closes it
+// unless f+1 members report the account of one request.
+func (h *Host) announceHost(connection *Connection) {
+	if connection.isConnected() && !connection.isAnnounced && h.hasQuorum(h.channels.authenticated) {
 		e := acquireEncoder()
 		defer e.release()
-		h.sendUnanswered(e, standby, h.channels.authenticated)
+		h.sendUnanswered(e, connection, h.channels.authenticated)
 	}
 }
 

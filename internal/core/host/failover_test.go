@@ -137,6 +137,14 @@ func TestNewStandbyCarriesARequestForItsAccount(t *testing.T) {
 	require.Equal(t, 1, f.countRequests(func(sent sentRequest) bool { return sent.gateway == 1 }))
 }
 
+func TestHostThatOnlyAsksSingleMembersSendsOneRequestForItsAccount(t *testing.T) {
+	f := newColdFixture(t, localRoundTrips)
+	for member := range memberCount {
+		f.requireSuccess(f.startStatus(member))
+	}
+	require.Equal(t, 1, f.countRequests(func(sent sentRequest) bool { return sent.QuorumSize == 5 }))
+}
+
 func TestF1StallOfTheMembersMovesNoHost(t *testing.T) {
 	for stall := 30 * ms; stall < 900*ms; stall += stall / 3 {
 		f := newFixture(t, siteRoundTrips)

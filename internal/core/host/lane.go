@@ -79,8 +79,6 @@ type lane struct {
 	isDraining bool
 	// copied is the batch whose copy is being judged, or nil. One copy decides for all.
 	copied *batch
-	// refused is the one batch that waits outside the window for a copy, or nil.
-	refused *batch
 
 	// sendTime is that of the last batch, and decisionTime that of the last verified quorum.
 	sendTime, decisionTime time.Time

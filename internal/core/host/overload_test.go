@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -116,6 +117,19 @@ func TestL2OnlyOpenLoopExcessIsRefused(t *testing.T) {
 		}
 		require.Greater(t, promptCount, len(reads)/2/3)
 		require.Positive(t, refusedCount)
+	})
+	t.Run("open loop without deadlines", func(t *testing.T) {
+		f := newFixture(t, siteRoundTrips)
+		var reads []*operation
+		for range 100 {
+			for range 150 {
+				reads = append(reads, f.queueRead(f.session, list, 0))
+			}
+			f.applyEffects()
+			f.runFor(15 * ms)
+		}
+		openCount := len(slices.DeleteFunc(reads, func(read *operation) bool { return read.isDone }))
+		require.InDelta(t, 8192+1000, openCount, 500, "the deferred reads, and those of the last 100 ms")
 	})
 	t.Run("burst", func(t *testing.T) {
 		f := newFixture(t, siteRoundTrips)

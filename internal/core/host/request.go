@@ -162,7 +162,9 @@ func (h *Host) encodeRequest(e *encoder, r *request) {
 	if content.NamesHintRoute && h.hasQuorum(r.members) {
 		r.connection.isHintRoute = true
 	}
-	r.connection.isAnnounced = r.connection.isAnnounced || h.hasQuorum(r.members&h.channels.authenticated)
+	if h.hasQuorum(r.members&h.channels.authenticated) || (r.hasProofs && h.hasQuorum(r.members)) {
+		r.connection.isAnnounced = true
+	}
 	h.sendTime = h.now
 	h.counters.RequestCount++
 }
