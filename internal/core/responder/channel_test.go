@@ -40,16 +40,16 @@ func TestFirstRequestWaitsForItsHandshakeAndLaterOnesForItsProofs(t *testing.T) 
 	f.requireIdle()
 }
 
-func TestReadOfOpenSessionWaitsForNoProof(t *testing.T) {
+func TestQ1OnlyReadOfUnknownSessionWaitsForProofs(t *testing.T) {
 	f := newFixture(t)
 	host := f.connectOperator()
 	host.buildControl(classSession, host.buildProofControl(host.buildProof(2, f.IssueWorkload(0, "app")))).queueRow()
-	known, unknown := host.buildGet().queueRow(), host.buildRequest(classRead, buildGet(3)).queueRow()
+	known, unknown := host.buildGet().queueRow(), host.buildRequest(classRead, buildGet(2), buildGet(3)).queueRow()
 	f.runLoop()
 	require.True(t, known.hasReply())
-	require.False(t, unknown.hasReply())
+	require.False(t, unknown.hasReply(), "Q1 violated: a read has overtaken its session's proof")
 	f.runUntilIdle()
-	require.Equal(t, reasonNoSession, unknown.takeReply().getReadRefusal(0))
+	require.Equal(t, []byte{1, byte(reasonNoSession)}, unknown.takeReply().message.ReadRefusals)
 	f.requireIdle()
 }
 
@@ -108,16 +108,17 @@ func TestR1SessionNeedsItsKeyAndHostKeyOnThisChannel(t *testing.T) {
 	valid := victim.buildProofControl(victim.buildProof(1, operator))
 	token := victim.buildControl(classSession, valid).exchangeRow().message.Sessions[0].ResumptionToken
 
-	thief := f.link.connectStranger()
-	thief.signer = f.Companies[1].ActiveKey.Signer
 	stolen := &wire.SessionProof{
 		Session: 1, Chain: operator.Chain, Signature: valid.Sessions[0].Signature, ResumptionToken: token,
 	}
-	for name, control := range map[string]*wire.RequestControl{
-		"replayed":     valid,
-		"no host key":  {Sessions: []*wire.SessionProof{stolen}},
-		"own host key": thief.buildProofControl(stolen),
-	} {
+	for _, name := range []string{"replayed", "no host key", "own host key"} {
+		thief := f.link.connectStranger()
+		thief.signer = f.Companies[1].ActiveKey.Signer
+		control := map[string]*wire.RequestControl{
+			"replayed":     valid,
+			"no host key":  {Sessions: []*wire.SessionProof{stolen}},
+			"own host key": thief.buildProofControl(stolen),
+		}[name]
 		reply := thief.buildControl(classSession, control, buildGet(1)).exchangeRow()
 		require.Equal(t, reasonInvalid, reply.message.Sessions[0].GetRefusal().GetReason(), "R1 violated: %s", name)
 		require.Empty(t, reply.Statements, name)
