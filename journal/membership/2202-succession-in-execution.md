@@ -26,6 +26,6 @@ The second shows that the number of lagging voters does not matter. Either two q
 A process that has been offline since a cluster shrank and grew under earlier rules needs a current trust file, because its special cases are gone.
 
 **Model.** `model_test.go` calls the product's rules. It runs PBFT message by message for one list, and any number of later changes. The default run covers 4 to 7 members, and seven controls each find a violation without one rule.
-`-large-model` adds lists of up to nine. The largest lists fix the block that each view proposes.
+`-large-model` adds lists of up to nine, with 8.0 million states and no violation; seven voters have 4.7 million. The lists of eight and nine fix the block that each view proposes.
 
 **Replaced tests.** The reproduction used `--replace`. `TestM11ReplacementWaitsWhileFirstListWouldRegainItsQuorum` has its faults, with the removal as a second step. The tests of overlapping candidates and of one-step replacements went with those features, which `TestM11ChangesAreSingleSteps` shows to be refused.

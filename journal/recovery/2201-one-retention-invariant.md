@@ -21,9 +21,10 @@ Nobody then skips a block that another member needs. The c most advanced correct
 
 **Cost.** A snapshot needs 2f+1 connected members, itself included, where f+1 others sufficed. A cluster with fewer serves nothing anyway. An echo costs a sync.
 
-**Limit.** If damage destroys the catch-up point at every correct member that has it, the lagging ones cannot catch up. After an installation that can be two members. Two replicas that rebuild at once also count each other's echoes, which a crash erases.
+**Limit.** If damage destroys the catch-up point at every correct member that has it, the lagging ones cannot catch up. After an installation that can be two members (`TestCatchUpPointIsServedAfterEveryCopyIsLost`). Two replicas that rebuild at once also count each other's echoes, which a crash erases.
 
 **Checks.** `TestC10LateStatementsLeaveCatchUpPoint` is the attack, with and without the overrun. The checker runs at every status, installation and truncation, and seeds from 7,000,000,000 on add `TimesStatements`.
+The guard that an installation waits for the previous digest's sync lost its mutant: nobody needs a digest from before a certified checkpoint.
 On real processes, the reproduction's third step no longer succeeds, because the two members install nothing. With that step's failure ignored, both variants resume service.
 
 **Found on the way.** The change shifted the timing of some tests.

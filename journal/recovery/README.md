@@ -42,8 +42,9 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [2000-pinned-checkpoints-outlast-a-restart](2000-pinned-checkpoints-outlast-a-restart.md) | Pinned checkpoints outlast a restart |
 | [2003-replayed-checkpoint-was-not-remembered](2003-replayed-checkpoint-was-not-remembered.md) | A replayed checkpoint was stated without a durable digest (seed 3000000651) |
 | [2009-lagging-voters-neither-voted-nor-fetched](2009-lagging-voters-neither-voted-nor-fetched.md) | Lagging voters of six neither voted nor fetched (`scripts-1`) |
-| [2011-statement-lost-with-the-store](2011-statement-lost-with-the-store.md) | A statement was lost with the store and an unsynced record (seed 3000004875, open) |
+| [2011-statement-lost-with-the-store](2011-statement-lost-with-the-store.md) | A statement was lost with the store and an unsynced record (seed 3000004875, closed by 2201) |
 | [2013-checkpoint-reopened-too-late](2013-checkpoint-reopened-too-late.md) | A checkpoint that was reopened too late was stated again (seed 3000009002) |
-| [2014-backlog-on-the-transfer-lane](2014-backlog-on-the-transfer-lane.md) | A backlog of the peers' transfer lanes kept a replica behind (seed 3000008575, open) |
-| [2023-rebuild-refuses-correct-peers](2023-rebuild-refuses-correct-peers.md) | A rebuilding replica of a restored cluster refused correct peers (seed 3200012935, open) |
+| [2014-backlog-on-the-transfer-lane](2014-backlog-on-the-transfer-lane.md) | A backlog of the peers' transfer lanes kept a replica behind (seed 3000008575, closed by 2201) |
+| [2023-rebuild-refuses-correct-peers](2023-rebuild-refuses-correct-peers.md) | A rebuilding replica of a restored cluster refused correct peers (seed 3200012935, closed by 2201) |
 | [2201-one-retention-invariant](2201-one-retention-invariant.md) | One retention invariant, and an echo before a snapshot is installed |
+| [2203-replay-cannot-skip-checkpoints](2203-replay-cannot-skip-checkpoints.md) | A replay cannot skip checkpoints, because the digest depends on each (open) |

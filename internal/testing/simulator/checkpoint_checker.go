@@ -65,7 +65,28 @@ func (s *Simulation) checkCheckpointStatements(sender *process, status *wire.Sta
 		}
 	}
 	sender.disk.statedCheckpoints = slices.DeleteFunc(slices.Clone(sender.disk.statedCheckpoints), isOmitted)
+	s.checkSkippedCheckpoints(sender, status)
 	s.checkServedData(sender, status)
+}
+
+// checkSkippedCheckpoints takes a served checkpoint whose predecessor the sender does not state for an installed one.
+// That covers a rebuild, and a digest that a crash has erased.
+func (s *Simulation) checkSkippedCheckpoints(sender *process, status *wire.Status) {
+	for _, checkpoint := range status.Checkpoints {
+		if checkpoint.IsReleased || catchup.FindStatement(sender.lastStatus, checkpoint.Sequence) != nil {
+			continue
+		}
+		for sequence, point := checkpoint.Sequence-1, s.findCatchUpPoint(); sequence >= max(point, 1); sequence-- {
+			entry := s.ledger.findEntry(sequence)
+			if entry == nil || catchup.FindStatement(status, sequence) != nil {
+				break
+			}
+			if entry.stateDigest != nil {
+				s.requireCertification(sender, checkpoint.Sequence)
+				break
+			}
+		}
+	}
 }
 
 // checkServedData requires a process to keep serving its checkpoints and blocks from the catch-up point on.
@@ -83,18 +104,23 @@ func (s *Simulation) checkServedData(sender *process, status *wire.Status) {
 	}
 }
 
-// checkInstallation requires c correct members to state a checkpoint that a replica installs, so that the blocks which
-// it skips need no confirmation. It may install one that it has saved before.
+// checkInstallation lets a replica install a certified checkpoint, or one that it has saved before.
 func (s *Simulation) checkInstallation(installer *process, sequence uint64) {
-	retention := &s.retention
-	staters := retention.staters[sequence]
+	if sequence > s.retention.savedSequences[installer.member] {
+		s.requireCertification(installer, sequence)
+	}
+}
+
+// requireCertification requires c correct members to state a checkpoint that a replica has skipped to, so that the
+// blocks and checkpoints before it need no confirmation.
+func (s *Simulation) requireCertification(installer *process, sequence uint64) {
+	staters := s.retention.staters[sequence]
 	staters.Add(installer.member)
-	if staters.GetCount() >= s.countRequiredCorrectMembers() {
-		retention.installedSequence = max(retention.installedSequence, sequence)
-	} else if sequence > retention.savedSequences[installer.member] {
-		s.failf(RuleRetention, "%s installed checkpoint sequence=%d, which only %d correct members state",
+	if staters.GetCount() < s.countRequiredCorrectMembers() {
+		s.failf(RuleRetention, "%s skipped to checkpoint sequence=%d, which only %d correct members state",
 			installer.name, sequence, staters.GetCount())
 	}
+	s.retention.installedSequence = max(s.retention.installedSequence, sequence)
 }
 
 // checkTruncatedRecords requires the WAL to keep the decisions after the catch-up point, from which a restart derives

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -158,10 +159,8 @@ func TestC8WithdrawnCheckpointLeadsToAnEarlierOne(t *testing.T) {
 
 // startClusterWithSkippedCheckpoint returns a cluster in which only members 0 to 2 run. Member 1 has installed a
 // checkpoint that 0 has computed and 2 has only echoed, and has skipped the last one of 2. Members 3 and 4 have missed
-// a rotation and then putCount puts. beforeInstallation, if not nil, takes the last checkpoint that 1 will execute.
-func startClusterWithSkippedCheckpoint(
-	t *testing.T, putCount int, beforeInstallation func(s *Simulation, certifiedSequence uint64),
-) *Simulation {
+// a rotation and then putCount puts. With isOverwritten, 0 and 1 go on to checkpoints that only they state.
+func startClusterWithSkippedCheckpoint(t *testing.T, putCount int, isOverwritten bool) *Simulation {
 	t.Helper()
 	const installer = 1
 	options := DefaultOptions(7)
@@ -174,19 +173,23 @@ func startClusterWithSkippedCheckpoint(
 		requireSavedPut(t, s, 0)
 	}
 	skippedSequence := s.GetCommittedSequence() + 8
-	withholdCommits(s, map[int]uint64{0: math.MaxUint64, installer: skippedSequence - 1, 2: skippedSequence})
+	lastCommits := map[int]uint64{0: math.MaxUint64, installer: skippedSequence - 1, 2: skippedSequence}
+	withholdCommits(s, lastCommits)
 	for _, liar := range options.Liars {
 		rewriteStatuses(s, []int{liar}, func(to int, status *wire.Status) {
 			status.LogStartSequence = status.ExecutedSequence + 1
 			status.Checkpoints = slices.DeleteFunc(status.Checkpoints, func(entry *wire.Checkpoint) bool {
-				return entry.Sequence == skippedSequence || (to == 2 && liar == 6 && entry.Sequence > skippedSequence)
+				isHiddenFromEchoer := to == 2 && (liar == 6 || lastCommits[installer] > skippedSequence)
+				return entry.Sequence == skippedSequence || (isHiddenFromEchoer && entry.Sequence > skippedSequence)
 			})
 		})
 	}
-	if beforeInstallation != nil {
-		beforeInstallation(s, skippedSequence-1)
-	}
 	waitUntil(t, s, func() bool { return hasNotice(s, installer, node.NoticeSnapshotInstalled, "C2") })
+	if isOverwritten {
+		lastCommits[installer] = math.MaxUint64
+		sequence := s.GetStatus(0).ExecutedSequence + 5
+		waitUntil(t, s, func() bool { return s.GetStatus(installer).CheckpointSequence >= sequence })
+	}
 	require.NoError(t, s.RunFor(200*time.Millisecond))
 	require.Equal(t, skippedSequence, s.GetStatus(2).ExecutedSequence)
 	s.Kill(5)
@@ -196,35 +199,16 @@ func startClusterWithSkippedCheckpoint(
 
 func TestC2InstalledCheckpointIsCertifiedForEveryLaggingMember(t *testing.T) {
 	t.Parallel()
-	requireServiceOfCorrectMembers(t, startClusterWithSkippedCheckpoint(t, 0, nil))
+	requireServiceOfCorrectMembers(t, startClusterWithSkippedCheckpoint(t, 0, false))
 }
 
-// Member 1 saves the checkpoint that q members then state, and has fetched a later one before its WAL has synced the
-// first one's digest. It loses power after the installation.
+// Member 1 loses power after the installation, and member 2 after its echo.
 func TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation(t *testing.T) {
 	t.Parallel()
-	putAfterPowerLoss := func(isSyncSlow bool) error {
-		s := startClusterWithSkippedCheckpoint(t, 0, func(s *Simulation, certifiedSequence uint64) {
-			hang := &s.machines[1].diskHang
-			waitUntil(t, s, func() bool { return s.GetStatus(1).CheckpointSequence == certifiedSequence-1 })
-			hang.isLaneHung[node.CheckpointLane] = true
-			waitUntil(t, s, func() bool { return s.GetStatus(1).IsFetchingSnapshot })
-			require.NoError(t, s.RunFor(100*time.Millisecond))
-			*hang = diskHang{isWALHung: isSyncSlow}
-			hang.isLaneHung[node.ExecutionLane] = true // The installation outlasts a status interval.
-			require.NoError(t, s.RunFor(300*time.Millisecond))
-			hang.isLaneHung[node.ExecutionLane] = false
-			s.scheduleAfter(time.Second, func() { *hang = diskHang{} })
-		})
-		s.Crash(1)
-		for member := range 5 {
-			s.Start(member)
-		}
-		write := s.PutFromIdleClient(1)
-		return s.RunUntil(stepTimeout, func() bool { return write.IsDone })
-	}
-	require.NoError(t, putAfterPowerLoss(false))
-	require.NoError(t, putAfterPowerLoss(true), "C2 violated")
+	s := startClusterWithSkippedCheckpoint(t, 0, false)
+	s.Crash(1)
+	s.Crash(2)
+	requireServiceOfCorrectMembers(t, s)
 }
 
 // The lagging members start last, so no earlier process of a holder has served them.
@@ -232,7 +216,7 @@ func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
 	t.Parallel()
 	for _, restartCount := range []int{1, 3} {
 		t.Run(fmt.Sprint("restart_count=", restartCount), func(t *testing.T) {
-			s := startClusterWithSkippedCheckpoint(t, 20, nil)
+			s := startClusterWithSkippedCheckpoint(t, 20, true)
 			for restartIndex := range restartCount {
 				if restartIndex > 0 {
 					require.NoError(t, s.RunFor(3*time.Second))
@@ -264,12 +248,31 @@ func TestCertifiedCheckpointIsServedAfterAllItsHoldersRestart(t *testing.T) {
 // A rebuild (C7) releases the earlier checkpoints too, and v0.4.0 has kept none.
 func TestCertifiedCheckpointIsServedAfterAllItsHoldersLoseEarlierVersions(t *testing.T) {
 	t.Parallel()
-	s := startClusterWithSkippedCheckpoint(t, 20, nil)
+	s := startClusterWithSkippedCheckpoint(t, 20, false)
 	for member := range 3 {
 		s.Kill(member)
 		s.machines[member].disk.store.ReleaseEarlierVersions()
 	}
 	requireServiceOfCorrectMembers(t, s)
+}
+
+// Both members that had the catch-up point have overwritten it, and then lose their earlier checkpoints.
+func TestCatchUpPointIsServedAfterEveryCopyIsLost(t *testing.T) {
+	t.Parallel()
+	s := startClusterWithSkippedCheckpoint(t, 20, true)
+	for member := range 2 {
+		s.Kill(member)
+		s.machines[member].disk.store.ReleaseEarlierVersions()
+	}
+	for member := range 5 {
+		s.Start(member)
+	}
+	write := s.PutFromIdleClient(1)
+	s.runUntil(s.now+stepTimeout, func() bool { return write.IsDone })
+	require.NoError(t, s.GetError())
+	knownbugtest.ExpectFailure(t, `five correct members saved no put`, func(t require.TestingT) {
+		require.True(t, write.IsDone, "five correct members saved no put")
+	})
 }
 
 // Member 0 has forgotten the digest by the time that it has opened the checkpoint. The statement checker fails then.

@@ -182,16 +182,11 @@ var replicaGuards = []guard{
 	},
 	{
 		"c2_checkpoint_overwritten_before_sync",
-		"TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced", "unsynced_vote at",
+		"TestC2CheckpointIsOverwrittenOnlyAfterItsDigestIsSynced", "retention at",
 		replaceText(nodePackage+"/checkpoints.go",
 			"n.outbox.RunAfterSync(func() {",
 			"map[bool]func(func()){false: n.outbox.RunAfterSync, true: func(start func()) { start() "+
 				"}}[isMutated](func() {"),
-	},
-	{
-		"c2_installation_before_sync", "TestCheckpointStaysStatedAfterPowerLossThatFollowsInstallation", "C2 violated",
-		insertBefore(nodePackage+"/snapshot_installation.go", "n.outbox.RunAfterSync(",
-			"if isMutated {\nn.startJob(ExecutionLane, install)\nreturn\n}\n"),
 	},
 	{
 		"o6_divergence_ignored", "TestO6ReplicaStopsOnlyIfMoreThanFaultCountContradictIt", "An error is expected",
