@@ -68,7 +68,11 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, edits ...func(*Config)) *fixture {
-	f := &fixture{Member: servicetest.NewMember(t), t: t}
+	return newFixtureFor(t, servicetest.NewMember(t), edits...)
+}
+
+func newFixtureFor(t testing.TB, member *servicetest.Member, edits ...func(*Config)) *fixture {
+	f := &fixture{Member: member, t: t}
 	resumptionKey, err := channel.DeriveResumptionKey(f.Genesis.ClusterID, f.Companies[0].GenerateKey())
 	require.NoError(t, err)
 	config := Config{

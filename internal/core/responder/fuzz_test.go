@@ -45,7 +45,8 @@ func FuzzLinkMessage(fuzz *testing.F) {
 		fuzz.Add(request.row.Content, exchange.AppendItem(message, exchange.KindRequestRow, request.row))
 	}
 	fuzz.Fuzz(func(t *testing.T, content, message []byte) {
-		f := newFixture(t)
+		member := *seed.Member // No block is executed, so all inputs share the state.
+		f := newFixtureFor(t, &member)
 		host := f.connectOperator()
 		host.handshakes = nil
 		digest := exchange.ComputeRequestDigest(content)
