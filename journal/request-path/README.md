@@ -61,3 +61,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2420-one-timeout-and-one-budget](2420-one-timeout-and-one-budget.md) | A host with one timeout and one budget |
 | [2340-a-get-is-a-lookup](2340-a-get-is-a-lookup.md) | Evaluation in batches, with prefetching and caches that outlast a revocation |
 | [2312-shards-of-a-gateway](2312-shards-of-a-gateway.md) | The shards of a gateway |
+| [2450-a-member-in-loops](2450-a-member-in-loops.md) | A member that answers rows in loops |
+| [2451-silent-gateways-and-single-calls](2451-silent-gateways-and-single-calls.md) | A host with only single calls never left silent gateways |
