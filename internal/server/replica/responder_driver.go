@@ -21,11 +21,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// A replica has one loop per coresPerLoop, up to maxLoopCount. Fewer loops make larger batches.
-const (
-	coresPerLoop = 3
-	maxLoopCount = 4
-)
+// maxLoopCount bounds a replica's loops. It has three per four cores, because a link stays on its loop, and only the
+// load shows which links are busy. A loop without busy links costs almost nothing.
+const maxLoopCount = 8
 
 // responderDriver gives package responder its loops, workers and timer. It implements clientPath and responder.Driver.
 type responderDriver struct {
@@ -43,9 +41,8 @@ type responderLoop struct {
 
 // openResponder opens descriptors, which only run releases.
 func (r *replica) openResponder() error {
-	loopCount := min(max(1, getCoreCount()/coresPerLoop), maxLoopCount)
-	// Consensus always finds a free processor.
-	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0)-1-loopCount))
+	loopCount := min(max(1, getCoreCount()*3/4), maxLoopCount)
+	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0))/2)
 	r.workers, r.watches = newWorkerPool(workerCount), watching.NewTracker(r.node, r.hasPendingHints.signal)
 	d, now := &responderDriver{pathDriver: pathDriver{r, r.workers}}, time.Now()
 	r.path, r.counters = d, &service.Counters{}
