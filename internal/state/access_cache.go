@@ -73,6 +73,8 @@ type cachedScope struct {
 	nextSequence uint64
 	// revocationCount is that of the recentRevocations that access reflects.
 	revocationCount uint64
+	// isRenewed is set if access was loaded before some of those.
+	isRenewed bool
 }
 
 // scopeWrites has, by the hash of a scope's name, the last block that has written or deleted such a scope. Execution
@@ -117,12 +119,14 @@ func (r *recordReader) loadCachedNamespace(name string) (access *namespaceAccess
 		writeSequence := r.scopeWrites.getSlot(name).Load() // After the entry, so that it covers the entry's state.
 		recent := &r.cache.recent
 		isUnwritten := writeSequence < min(entry.nextSequence, r.nextSequence)
-		if isUnwritten && entry.revocationCount == recent.count {
+		// A wrong renewal must not make replicas diverge, so execution depends on none.
+		mayRenew := isUnwritten && !r.isExecuting
+		if isUnwritten && entry.revocationCount == recent.count && (mayRenew || !entry.isRenewed) {
 			return entry.access
 		}
 		// A revocation of the executing block can still be rolled back, and its count would then be used again.
 		isCacheable = max(writeSequence, recent.getLastSequence()) < r.nextSequence && entry.revocationCount <= recent.count
-		if isUnwritten && recent.leavesScopeUnchanged(entry) {
+		if mayRenew && recent.leavesScopeUnchanged(entry) {
 			return r.renewCachedScope(name, entry, isCacheable)
 		}
 	}
@@ -148,7 +152,7 @@ func (r *recordReader) renewCachedScope(name string, entry cachedScope, isCachea
 		entry.access = r.applyInvalidations(*access)
 	}
 	if isCacheable && r.canFillCache() {
-		entry.revocationCount = r.cache.recent.count
+		entry.revocationCount, entry.isRenewed = r.cache.recent.count, true
 		r.cache.scopes.updateValue(name, entry)
 	}
 	return entry.access

@@ -132,7 +132,8 @@ func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainC
 	writes := &meteredBatch{batch: m.database.Begin()}
 	return &executor{
 		recordReader: recordReader{
-			source: writes, members: epoch.MemberList, cache: cache, scopeWrites: &m.scopeWrites,
+			isExecuting: true,
+			source:      writes, members: epoch.MemberList, cache: cache, scopeWrites: &m.scopeWrites,
 			namespaces: &namespaceMemo{}, scratch: &m.memory.ownScratch, rules: rules.Revision1,
 		},
 		executionMemory: &m.memory,

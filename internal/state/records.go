@@ -33,9 +33,10 @@ type recordReader struct {
 	// rules is the revision of the executing block, or the one in force at the state that a query reads.
 	rules rules.Revision
 	// logTimeNs is 0 until getLogTime has loaded it, unless the reader's owner knows it.
-	logTimeNs int64
-	scratch   *scratch
-	err       error
+	logTimeNs   int64
+	isExecuting bool
+	scratch     *scratch
+	err         error
 }
 
 func (r *recordReader) setError(err error) {
