@@ -112,6 +112,18 @@ func TestSlowMemberIsSkippedAndDelaysNobody(t *testing.T) {
 	}
 }
 
+func TestMemberThatIsBehindStillGetsControlAndWrites(t *testing.T) {
+	n := newWarmNetwork(t)
+	n.gateway.links[1].windows[wire.RequestClass_REQUEST_CLASS_READ].openCost = 2 * minCalmWindow
+	host := n.addHost()
+	host.sendRead(1)
+	host.send(&wire.RequestContent{Reads: []byte{0}, Control: []byte{0}}, &wire.HostRequest{})
+	host.send(&wire.RequestContent{Write: []byte{0}}, &wire.HostRequest{})
+	if n.runFor(time.Second); len(n.members[1].rows) != 2 || len(n.members[2].rows) != 3 {
+		t.Fatalf("row_counts=%d and %d, expected 2 and 3", len(n.members[1].rows), len(n.members[2].rows))
+	}
+}
+
 func TestSkippedMemberIsAskedOnceAQuorumNeedsIt(t *testing.T) {
 	n := newWarmNetwork(t)
 	n.members[1].sink.queuedBytes = maxLinkBacklogBytes + 1

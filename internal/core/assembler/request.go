@@ -63,6 +63,8 @@ type request struct {
 	wantsAllResults      bool
 	// isPlain reports small reads that wait for no block or worker, so their latency is that of the member.
 	isPlain, isAnonymous bool
+	// isSkippable reports reads without control. A member that misses anything else needs a repair, which costs more.
+	isSkippable bool
 	// noticeBytes is the allowance that each asked member gets.
 	noticeBytes, cost, retainedBytes int
 
@@ -131,6 +133,7 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	r.named, r.avoided = quorum.MemberSet(header.Members), quorum.MemberSet(header.AvoidedMembers)
 	r.quorumSize, r.wantsAllResults, r.isAnonymous = int(header.QuorumSize), header.AsksForAllResults, h.account == 0
 	r.isPlain = r.class == wire.RequestClass_REQUEST_CLASS_READ && readCount > 0 && content.MinSequence == 0
+	r.isSkippable = readCount > 0 && len(content.Control) == 0
 	r.noticeBytes = noticeBytesPerRequest + noticeBytesPerControlByte*len(content.Control)
 	r.cost = max(1, readCount) + len(r.content)/bytesPerCost
 	switch {

@@ -45,8 +45,7 @@ func (r *request) start() {
 		ranking.quorumLatency > minUpdateLatency
 	reachable, isWrite := r.named&g.statistics.LinkedMembers, r.kind == writeRequest
 	for member := range reachable.All() {
-		// A write needs no room, since a member that misses one must fetch it from the primary.
-		if l := g.links[member]; l.isBacklogged(r.class) || (r.kind == readRequest && l.windows[r.class].isExceeded()) {
+		if l := g.links[member]; l.isBacklogged(r.class) || (r.isSkippable && l.windows[r.class].isExceeded()) {
 			reachable.Remove(member)
 		}
 	}
