@@ -36,3 +36,4 @@ The logs of changes and reads. [The main index](../README.md) lists the key deci
 | [1711-denied-apply-with-an-expired-grant](1711-denied-apply-with-an-expired-grant.md) | A denied `access apply` left no record if its first grant had expired (`fix6-23`) |
 | [2043-merged-count-cannot-be-exact](2043-merged-count-cannot-be-exact.md) | No follower can compute an exact `count` from the read logs |
 | [2341-reads-with-an-id](2341-reads-with-an-id.md) | A record with an ID for each read, so that merged counts are exact |
+| [2530-equal-requests-of-two-hosts](2530-equal-requests-of-two-hosts.md) | Reads by two processes of one identity had equal IDs |

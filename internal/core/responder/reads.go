@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"time"
@@ -244,7 +245,7 @@ func (r *request) evaluateReads(e *evaluator, now time.Time) error {
 	}
 	p, q := &r.reads, &e.request
 	q.Sequence, q.Epoch, q.Now, q.IncludesResult = r.sequence, r.epoch, now, r.row.IncludesResults
-	q.ID, p.evaluator = audit.RequestID(r.digest[:len(q.ID)]), e
+	p.evaluator = e
 	for isSelective := len(r.row.Selection) > 0; len(p.rest) > 0; p.index++ {
 		encoded, size := protowire.ConsumeBytes(p.rest)
 		if !isSelective || (len(p.selection) > 0 && int(p.selection[0]) == p.index) {
@@ -330,13 +331,22 @@ func (r *request) evaluateRead(e *evaluator, encoded []byte) (*evaluation.Outcom
 		r.reads.usedBytes += operation.ComputeReservedBytes(read)
 		return nil, service.ErrRateLimited
 	}
-	e.request.Reader = reader
+	if e.request.Reader = reader; reader != nil {
+		e.request.ID = r.computeAuditID()
+	}
 	outcome, err := e.queries.EvaluateQuery(&e.request, read.Query)
 	if err == nil {
 		r.chargeRead(reader, outcome.RateCost)
 		r.reads.paidCount = max(r.reads.paidCount, r.reads.index+1)
 	}
 	return outcome, err
+}
+
+// computeAuditID combines the request's digest with the host key, because two hosts can send equal requests. It
+// requires a session on the channel, which follows the only change of the host key.
+func (r *request) computeAuditID() (id audit.RequestID) {
+	subtle.XORBytes(id[:], r.digest[:len(id)], r.channel.hostKey)
+	return id
 }
 
 func (r *request) startWatches(e *evaluator, read *wire.Read) (*evaluation.Outcome, error) {

@@ -39,6 +39,17 @@ func TestAnyLinkCarriesChannelAndGetsOneMessagePerTurn(t *testing.T) {
 	require.Len(t, slices.Compact(f.auditedReads), 2)
 }
 
+func TestEqualRequestsOfTwoHostsHaveDifferentAuditIDs(t *testing.T) {
+	f := newFixture(t)
+	other := f.link.connectStranger()
+	other.signer = f.Companies[1].ActiveKey.Signer
+	require.Equal(t, reasonNone, other.openSession(1, f.Companies[0].Operator))
+	first, second := f.connectOperator().buildGet().sendRow(), other.buildGet().sendRow()
+	require.Equal(t, first.row.Content, second.row.Content)
+	require.Len(t, f.auditedReads, 2)
+	require.NotEqual(t, f.auditedReads[0], f.auditedReads[1])
+}
+
 func TestQ1ReplaysAndForgeriesCostAndChangeNothing(t *testing.T) {
 	f := newFixture(t)
 	host := f.connectOperator()
