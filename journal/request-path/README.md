@@ -63,3 +63,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2312-shards-of-a-gateway](2312-shards-of-a-gateway.md) | The shards of a gateway |
 | [2450-a-member-in-loops](2450-a-member-in-loops.md) | A member that answers rows in loops |
 | [2451-silent-gateways-and-single-calls](2451-silent-gateways-and-single-calls.md) | A host with only single calls never left silent gateways |
+| [2531-copies-starved-failed-operations](2531-copies-starved-failed-operations.md) | A distant host never repeated its failed operations under load |

@@ -288,7 +288,16 @@ func (h *Host) settleBatch(b *batch) {
 	h.leaveWindow(b)
 	b.state = batchSettled
 	if b.lane.repetition == b {
-		b.lane.repetition, b.lane.isDraining = nil, b.hasProgress && !b.lane.failed.IsEmpty()
+		if b.lane.repetition = nil; b.hasProgress {
+			h.drainLanes()
+		}
+	}
+}
+
+// drainLanes makes the next repetition of each lane free, because the cause of their failures may be over.
+func (h *Host) drainLanes() {
+	for _, current := range h.lanes {
+		current.isDraining = !current.failed.IsEmpty()
 	}
 }
 

@@ -41,6 +41,9 @@ const (
 type budget struct {
 	bucket     tokenbucket.Bucket
 	grantTimes [purposeCount]time.Time
+	// hasPaidCopy is set if the last grant went to the copy of a first batch. The next then belongs to failed operations,
+	// if any wait, because a distant host always has another copy to send (P4).
+	hasPaidCopy [purposeCount]bool
 }
 
 func (b *budget) recordFirstCopy() { b.bucket.RefundCost(repetitionCost / firstCopiesPerRepetition) }
@@ -62,6 +65,7 @@ func (h *Host) takeRepetition(use purpose, level priority) bool {
 	b.bucket.ChargeCost(h.now, min(repetitionCost, max(0, maxDebt-debt)))
 	// Hosts that have failed together must not repeat together.
 	b.grantTimes[use] = h.now.Add(h.drawDelay(interval / 4))
+	b.hasPaidCopy[use] = false
 	h.counters.RepetitionCount++
 	return true
 }

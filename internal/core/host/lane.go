@@ -75,7 +75,7 @@ type lane struct {
 	// batchCount covers the batches in the window. repetition is the one that was filled from failed, or nil.
 	batchCount int
 	repetition *batch
-	// isDraining lasts from a repetition that has succeeded until the next, which is then free, or until a failure.
+	// isDraining lasts from any lane's successful repetition until this one's next, which is then free, or its failure.
 	isDraining bool
 	// copied is the batch whose copy is being judged, or nil. One copy decides for all.
 	copied *batch
@@ -94,6 +94,8 @@ func (l *lane) getPurpose() purpose {
 	}
 	return forRequests
 }
+
+func (l *lane) awaitsRepetition() bool { return !l.failed.IsEmpty() && l.repetition == nil }
 
 // countWaiting takes an operation that has entered or left its flow.
 func (l *lane) countWaiting(o *Operation, change int) {
@@ -126,7 +128,7 @@ func (h *Host) dispatchLanes() {
 		for canSend && !current.queue.IsEmpty() && h.hasRoom(current) {
 			h.startBatch(current, &current.queue)
 		}
-		if !canSend || current.failed.IsEmpty() || current.repetition != nil {
+		if !canSend || !current.awaitsRepetition() {
 			continue
 		}
 		if current.kind == commands {
@@ -158,7 +160,11 @@ func (h *Host) hasRoom(current *lane) bool {
 
 // repeatFailed sends one batch of the lane's failed operations if the budget allows. Lanes take turns.
 func (h *Host) repeatFailed(current *lane) {
-	if current.isDraining || h.takeRepetition(current.getPurpose(), repairPriority) {
+	use, level := current.getPurpose(), repairPriority
+	if h.budget.hasPaidCopy[use] {
+		level = failoverPriority
+	}
+	if current.isDraining || h.takeRepetition(use, level) {
 		current.isDraining, current.load.repetitionTime = false, h.now
 		h.startBatch(current, &current.failed)
 		h.scheduleDeadline(h.now) // Another lane may wait too.

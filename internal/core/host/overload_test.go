@@ -188,6 +188,18 @@ func TestF2ReadThatNeverGetsAQuorumLeavesBudgetForAFailover(t *testing.T) {
 	require.Less(t, f.requireSuccess(f.startGets(getInterval, time.Second)...), 60*ms)
 }
 
+func TestP4CopiesOfADistantHostDoNotStarveItsFailedOperations(t *testing.T) {
+	const interval = 30 * ms
+	f := newFixture(t, repeatRoundTrip(150*ms))
+	f.startGets(interval, 5*time.Second)
+	f.gateways[0].fromHost, f.gateways[1].fromHost = dropAll, dropAll
+	dropped := []*operation{f.queueRead(f.session, buildList(), 0), f.startPut(f.session, testKey, "value")}
+	dropped = append(dropped, f.startGets(interval, 100*ms)...)
+	f.refuseRequests(0)
+	f.startGets(interval, 20*time.Second)
+	require.Less(t, f.requireSuccess(dropped...), 4*time.Second)
+}
+
 func TestP4ClusterThatIsSlowerThanABatchsLifetimeStillAnswers(t *testing.T) {
 	f := newFixture(t, localRoundTrips)
 	f.roundTrips = repeatRoundTrip(2500 * ms)

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -49,11 +50,16 @@ func (h *Host) sendCopyIfDue(b *batch) {
 	if !standby.isConnected() || b.spare.connection == standby || (b.lane.copied != nil && b.control == nil) {
 		return
 	}
-	level := failoverPriority
+	use, level := b.lane.getPurpose(), failoverPriority
+	isWaiting := func(other *lane) bool { return other.getPurpose() == use && other.awaitsRepetition() }
+	if h.budget.hasPaidCopy[use] && slices.ContainsFunc(h.lanes, isWaiting) {
+		return
+	}
 	if b.isRepetition && b.lane.kind != commands {
 		level = repairPriority
 	}
-	if h.takeRepetition(b.lane.getPurpose(), level) {
+	if h.takeRepetition(use, level) {
+		h.budget.hasPaidCopy[use] = !b.isRepetition
 		h.sendCopy(b, false)
 	}
 }
@@ -157,9 +163,7 @@ func (h *Host) recordLead(hasLead bool) {
 // leaveLoser has all that is open or has failed sent through the standby at once.
 func (h *Host) leaveLoser() {
 	h.budget.refundRepetition()
-	for _, current := range h.lanes {
-		current.isDraining = !current.failed.IsEmpty()
-	}
+	h.drainLanes()
 	h.abandonConnection(h.gateways.current, errOvertaken, minLoserPenalty)
 }
 
