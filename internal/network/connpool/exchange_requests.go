@@ -15,7 +15,7 @@ import (
 
 var hostReads = sync.Pool{New: func() any { return &host.Read{} }}
 
-// startRead requires the mutex. read is zero.
+// startRead requires the mutex. read has only its CallerDeadline, because a context's methods are the caller's code.
 func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read, request *readRequest) {
 	message := &read.Message
 	message.Query, message.ThroughSequence, message.WatchReads = request.query, request.throughSequence, request.watchReads
@@ -26,7 +26,6 @@ func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read
 		read.Subscription = new(convertHostSubscription(*request.subscription))
 	}
 	read.Owner = owner
-	read.CallerDeadline, _ = owner.ctx.Deadline()
 	d.core.StartRead(now, getHostSession(request.session), read, request.isBackground)
 }
 
@@ -47,6 +46,7 @@ func (d *exchangeDriver) read(ctx context.Context, request readRequest) (encoded
 		hostReads.Put(read)
 		owner.release()
 	}()
+	read.CallerDeadline, _ = ctx.Deadline()
 	now, err := d.lockSession(request.session)
 	if err != nil {
 		return encodedResult{}, err
@@ -62,8 +62,10 @@ func (d *exchangeDriver) readAll(ctx context.Context, requests []readRequest) []
 	reads, outcomes, owner := make([]host.Read, len(requests)), make([]readOutcome, len(requests)), acquireWaiter(ctx)
 	defer owner.release()
 	owner.pendingCount = 0
+	deadline, _ := ctx.Deadline()
 	now := d.lockHost()
 	for index := range requests {
+		reads[index].CallerDeadline = deadline
 		if reads[index].Err = requests[index].session.CheckOpen(); reads[index].Err == nil {
 			owner.pendingCount++
 			d.startRead(now, owner, &reads[index], &requests[index])
