@@ -106,7 +106,8 @@ func (s *Simulation) checkServedData(sender *process, status *wire.Status) {
 
 // checkInstallation lets a replica install a certified checkpoint, or one that it has saved before.
 func (s *Simulation) checkInstallation(installer *process, sequence uint64) {
-	if sequence > s.retention.savedSequences[installer.member] {
+	isCertified := s.retention.staters[sequence].GetCount() >= s.countRequiredCorrectMembers()
+	if isCertified || sequence > s.retention.savedSequences[installer.member] {
 		s.requireCertification(installer, sequence)
 	}
 }
