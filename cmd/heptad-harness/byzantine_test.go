@@ -13,8 +13,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
+
+var (
+	outvotedReadRule  = selectRule("client.outvoted_read", "gateway.outvoted_read")
+	outvotedWriteRule = selectRule("client.outvoted_write", "gateway.outvoted_write")
+	falseResultRule   = selectRule("client.malformed_reply", "gateway.false_result")
+	silentSourceRule  = selectRule("client.widened_read", "gateway.failed_source")
+)
+
+// selectRule returns the counter of the party that compares the replicas' answers in this build.
+func selectRule(clientRule, gatewayRule string) string {
+	if buildinfo.UsesExchange {
+		return gatewayRule
+	}
+	return clientRule
+}
 
 // guardCase is a short run on a new cluster. The view can change during the set-up, so a case with
 // changesView must name the primary by its role, not as replica 0.
@@ -117,13 +133,13 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		},
 		"stale_read": {
 			replicaCount: 7, faults: formatModeFault("byzantine", "[1, 2]", "stale_read"),
-			expectedRules: []string{"client.outvoted_read"}, expectedDetails: []string{"false_read_answers"},
+			expectedRules: []string{outvotedReadRule}, expectedDetails: []string{"false_read_answers"},
 		},
 		"forge_reply": {
 			// A host asks only one member for values, and avoids one that it has outvoted. So only the issuer may get a false value.
 			hostCount: 28, faults: formatModeFault("byzantine", `"backup"`, "forge_reply"),
-			expectedRules: []string{"client.outvoted_read", "client.outvoted_write", "client.invalid_signature"},
-			randomDetail:  "false_values_with_true_digest", dependentRule: "client.malformed_reply",
+			expectedRules: []string{outvotedReadRule, outvotedWriteRule, "client.invalid_signature"},
+			randomDetail:  "false_values_with_true_digest", dependentRule: falseResultRule,
 		},
 		"censor": {
 			faults: formatModeFault("byzantine", `"primary"`, "censor"), changesView: true,
@@ -132,7 +148,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		"slow": {faults: formatModeFault("byzantine", `"primary"`, "slow"), changesView: true, expectedRules: []string{"suspected.V5"}},
 		"silent": {
 			hostCount: 28, faults: formatModeFault("byzantine", `"primary"`, "silent"), changesView: true,
-			expectedRules: []string{"suspected.V4", "client.widened_read"},
+			expectedRules: []string{"suspected.V4", silentSourceRule},
 		},
 		"partial_votes": {faults: formatModeFault("byzantine", `"primary"`, "partial_votes"), expectedDetails: []string{"dropped_votes"}},
 		"forged log": {
@@ -155,7 +171,7 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 		},
 		"deny_writes": {
 			faults:        formatModeFault("byzantine", "2", "deny_writes") + `, {"at": "1s", "action": "restart", "target": "primary"}`,
-			expectedRules: []string{"client.outvoted_read"}, expectedDetails: []string{"false_read_answers", "forged_statuses"},
+			expectedRules: []string{outvotedReadRule}, expectedDetails: []string{"false_read_answers", "forged_statuses"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -167,6 +183,16 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 			runUntilLiesAreSent(t, binary, testCase)
 		})
 	}
+}
+
+func TestStatementsWithInvalidTagsFailNoRequest(t *testing.T) {
+	if !buildinfo.UsesExchange {
+		t.Skip("only independent requests have statements")
+	}
+	requireNoClientError(t, runGuardCase(t, buildProduct(t), guardCase{
+		replicaCount: 7, faults: formatModeFault("byzantine", "[1, 2]", "invalid_tags"),
+		expectedRules: []string{"client.invalid_tag", "client.unconfirmed_read"}, expectedDetails: []string{"invalid_tags"},
+	}))
 }
 
 func TestByzantineClientsAffectNoOtherCompany(t *testing.T) {

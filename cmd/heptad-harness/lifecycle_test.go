@@ -24,6 +24,6 @@ func TestListsTransactionsAndWatchesAreCorrectWithTwoLiars(t *testing.T) {
 	require.Equal(t, 150, result.Watches.WatcherCount)
 	require.Greater(t, result.Watches.DeliveryCount, 500)
 	require.Greater(t, result.Coverage.ListedKeyCount, 1000)
-	require.Positive(t, result.RuleCounts["client.outvoted_read"])
+	require.Positive(t, result.RuleCounts[outvotedReadRule])
 	require.GreaterOrEqual(t, result.TLSHandshakeCount, uint64(7*5), "7 hosts reconnect to at least a quorum")
 }

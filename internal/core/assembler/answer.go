@@ -139,6 +139,7 @@ func (r *request) addResult(result *memberResult, statement *exchange.Statement,
 		LastChange: result.lastChange, ResultDigest: exchange.ComputeResultDigest(result.encoded),
 	}
 	if digest := claim.ComputeDigest(); exchange.GetFingerprint(&digest) != group.fingerprint {
+		r.gateway.statistics.FalseResultCount++
 		return
 	}
 	r.delivering.Add(result.member)

@@ -50,6 +50,11 @@ type Statistics struct {
 	ReplyCount uint64
 	// DroppedNoticeCount counts the notices beyond a member's allowance.
 	DroppedNoticeCount uint64
+	// These count the members whose statements on a request have all differed from a decision. A correct member's do if
+	// it is behind. No host sees such a statement, or a result that does not fit its statement.
+	OutvotedReadCount, OutvotedWriteCount, FalseResultCount uint64
+	// FailedSourceCount counts the requests whose first source has supplied no result in time.
+	FailedSourceCount uint64
 }
 
 // Gateway is the state of one loop of a gateway.

@@ -209,7 +209,12 @@ func (r *request) waitForRemainingMembers() {
 		}
 	}
 	if r.state == decided && r.kind != callRequest {
-		agreeing := r.tally.findAgreeingMembers()
+		agreeing, outvoted := r.tally.compareMembers()
+		if r.kind == writeRequest {
+			g.statistics.OutvotedWriteCount += uint64(outvoted.GetCount())
+		} else {
+			g.statistics.OutvotedReadCount += uint64(outvoted.GetCount())
+		}
 		for member := range r.asked.All() {
 			g.links[member].health.recordAgreement(g.now, agreeing.Has(member))
 		}

@@ -246,6 +246,7 @@ func (r *request) askForResults(counted quorum.MemberSet) {
 		}
 		if r.source >= 0 && r.asked.Has(r.source) && !r.delivering.Has(r.source) {
 			r.gateway.links[r.source].health.recordFailedSource()
+			r.gateway.statistics.FailedSourceCount++
 		}
 		r.source = -1
 		r.triedSources.Add(member)

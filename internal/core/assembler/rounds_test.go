@@ -181,6 +181,10 @@ func TestMembersThatUsuallyLieCauseNoSecondRound(t *testing.T) {
 		sent.checkResult(t, "value 0", 80*ms)
 	}
 	n.checkLaterRoundCount(0)
+	n.runFor(time.Second)
+	if count := n.gateway.GetStatistics().OutvotedReadCount; count != 2*150 {
+		t.Fatalf("outvoted_read_count=%d, expected 2 for each of 150 reads", count)
+	}
 }
 
 func TestAvoidedMembersCountOnlyWithoutAnotherQuorum(t *testing.T) {

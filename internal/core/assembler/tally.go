@@ -138,12 +138,14 @@ func (t *tally) findQuorum(index int, counted quorum.MemberSet, quorumSize int) 
 	return found, foundReference
 }
 
-// findAgreeingMembers returns the members that have stated the decision of any read.
-func (t *tally) findAgreeingMembers() (agreeing quorum.MemberSet) {
+// compareMembers returns the members that have stated the decision of any read, and those that have stated only
+// something else on any read.
+func (t *tally) compareMembers() (agreeing, outvoted quorum.MemberSet) {
 	for _, read := range t.reads {
 		if read.decision != 0 {
-			agreeing |= t.getGroup(read.decision).members
+			members := t.getGroup(read.decision).members
+			agreeing, outvoted = agreeing|members, outvoted|read.stating&^members
 		}
 	}
-	return agreeing
+	return agreeing, outvoted
 }

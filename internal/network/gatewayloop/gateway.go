@@ -151,6 +151,10 @@ func (g *Gateway) GetStatistics() Statistics {
 		total.LaterRoundCount += core.LaterRoundCount
 		total.ReplyCount += core.ReplyCount
 		total.DroppedNoticeCount += core.DroppedNoticeCount
+		total.OutvotedReadCount += core.OutvotedReadCount
+		total.OutvotedWriteCount += core.OutvotedWriteCount
+		total.FalseResultCount += core.FalseResultCount
+		total.FailedSourceCount += core.FailedSourceCount
 		total.TurnCount += loop.TurnCount
 		total.BusyDuration += loop.BusyDuration
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -29,6 +30,8 @@ type Dependencies struct {
 	// FileSystem holds the data directory.
 	FileSystem vfs.FS
 	OpenNode   func(config node.Config, now time.Time) (Node, error)
+	// WrapLinkSink, if not nil, replaces the sending half of each gateway's link.
+	WrapLinkSink func(sink exchange.Sink) exchange.Sink
 }
 
 // NewDependencies returns the dependencies that Run uses.

@@ -56,6 +56,7 @@ func (g *embeddedGateway) startOnce() error {
 		if err == nil {
 			g.workers.Go(func() { gateway.Run(g.ctx) })
 			g.serveFunc = gateway.AdoptHost
+			g.runningGateway.Store(gateway)
 		}
 		return err
 	}

@@ -24,9 +24,11 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/watching"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 	"github.com/rivenmoor/heptad/internal/server/reload"
@@ -51,6 +53,9 @@ type replica struct {
 	enrollment    membership.Credential
 	resumptionKey *channel.ResumptionKey
 	monitor       *monitor
+	wrapLinkSink  func(sink exchange.Sink) exchange.Sink
+	// runningGateway is the embedded one, or nil before its first host.
+	runningGateway atomic.Pointer[gatewayloop.Gateway]
 
 	node           Node
 	inbox          *inbox
@@ -144,7 +149,7 @@ func RunWith(ctx context.Context, settings *config.Replica, logger *slog.Logger,
 		if previous != nil {
 			r.inheritFrom(previous)
 		}
-		previous = r
+		previous, r.wrapLinkSink = r, dependencies.WrapLinkSink
 		err = r.runOneNode(ctx, settings, dependencies)
 		mustReopen, mustVerifyState = node.MustReopen(err)
 		isForked = errors.Is(err, node.ErrForked)

@@ -112,7 +112,11 @@ func (d *responderDriver) serveLink(
 	}
 	err := loop.events.AdoptAcceptedLink(conn, &server.stripes, func(adopted *eventloop.Conn) eventloop.Receiver {
 		receiver.conn = adopted
-		receiver.link = loop.core.AddLink(gatewayloop.Sink{Conn: adopted}, company, memberListVersion)
+		var sink exchange.Sink = gatewayloop.Sink{Conn: adopted}
+		if d.wrapLinkSink != nil {
+			sink = d.wrapLinkSink(sink)
+		}
+		receiver.link = loop.core.AddLink(sink, company, memberListVersion)
 		return receiver
 	})
 	if err != nil {

@@ -85,6 +85,13 @@ func (r *replica) listCounters() (counters []*wire.Counter) {
 	values, front := r.monitor.copyCounters(), r.counters
 	values["session.resumed"] = front.ResumedSessionCount.Load()
 	values["rejected.Q1"] = front.InvalidTagCount.Load()
+	if gateway := r.runningGateway.Load(); gateway != nil {
+		statistics := gateway.GetStatistics()
+		values["gateway.outvoted_read"] = statistics.OutvotedReadCount
+		values["gateway.outvoted_write"] = statistics.OutvotedWriteCount
+		values["gateway.false_result"] = statistics.FalseResultCount
+		values["gateway.failed_source"] = statistics.FailedSourceCount
+	}
 	channels := &r.monitor.channelCounters
 	values["channel.attachments"], values["rejected.G3"] = channels.AttachmentCount.Load(), channels.ForgedRecordCount.Load()
 	for _, name := range slices.Sorted(maps.Keys(values)) {

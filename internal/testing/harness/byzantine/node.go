@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/server/replica"
@@ -15,7 +16,7 @@ import (
 // slowDelay is how long the mode slow holds a proposal.
 const slowDelay = 150 * time.Millisecond
 
-// WrapDependencies returns dependencies whose node follows the controller's mode.
+// WrapDependencies returns dependencies whose node and links follow the controller's mode.
 func (c *Controller) WrapDependencies(dependencies replica.Dependencies) replica.Dependencies {
 	openNode := dependencies.OpenNode
 	dependencies.OpenNode = func(config node.Config, now time.Time) (replica.Node, error) {
@@ -25,6 +26,7 @@ func (c *Controller) WrapDependencies(dependencies replica.Dependencies) replica
 		}
 		return &wrappedNode{Node: correct, controller: c, self: config.Self, clusterID: config.Genesis.ClusterID}, nil
 	}
+	dependencies.WrapLinkSink = func(sink exchange.Sink) exchange.Sink { return linkSink{Sink: sink, controller: c} }
 	return dependencies
 }
 

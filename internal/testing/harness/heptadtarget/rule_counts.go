@@ -39,6 +39,7 @@ func (s *system) sumRuleCounts() map[string]uint64 {
 		counts["client.wrong_epoch"] += statistics.WrongEpochReplyCount
 		counts["client.inactive_key"] += statistics.InactiveKeyReplyCount
 		counts["client.invalid_signature"] += statistics.InvalidSignatureReplyCount
+		counts["client.invalid_tag"] += statistics.ForgedRecordCount
 		counts["client.outvoted_read"] += statistics.OutvotedReadReplyCount
 		counts["client.outvoted_write"] += statistics.OutvotedWriteReplyCount
 		counts["client.unconfirmed_read"] += statistics.UnconfirmedReadCount

@@ -11,6 +11,7 @@ const (
 	Equivocate   = "equivocate"
 	StaleRead    = "stale_read"
 	ForgeReply   = "forge_reply"
+	InvalidTags  = "invalid_tags"
 	Censor       = "censor"
 	Slow         = "slow"
 	Silent       = "silent"
@@ -30,7 +31,9 @@ const (
 
 // The modes of Byzantine and ByzantineClient.
 var (
-	ByzantineModes       = []string{Equivocate, StaleRead, ForgeReply, Censor, Slow, Silent, PartialVotes, ForgeCatchUp, DenyWrites}
+	ByzantineModes = []string{
+		Equivocate, StaleRead, ForgeReply, InvalidTags, Censor, Slow, Silent, PartialVotes, ForgeCatchUp, DenyWrites,
+	}
 	ByzantineClientModes = []string{RevocationSpam, Flood, ReadFlood, SkipPrimary, ConflictingRequests}
 )
 
