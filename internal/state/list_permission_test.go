@@ -89,3 +89,20 @@ func TestGrantLimitKeepsOrRemovesListPermission(t *testing.T) {
 	limitGrant(record, grantee, 0)
 	require.Empty(t, record.Grants)
 }
+
+// v0.5.0 rejects a limit with this bit, so a replica that accepted it under earlier rules would diverge.
+func TestConfirmationNamesListPermissionOnlyUnderProtocolVersion3(t *testing.T) {
+	for revision, expected := range map[rules.Revision]wire.Code{
+		rules.Revision3: wire.Code_CODE_INVALID, rules.Revision4: wire.Code_CODE_INVALID, rules.Revision5: wire.Code_CODE_OK,
+	} {
+		f := restoreWithRemovedOwner(t, revision)
+		limit := &wire.TrustChange{
+			Kind: wire.TrustKind_TRUST_KIND_GRANT_LIMIT, Basis: wire.TrustBasis_TRUST_BASIS_ATTESTED,
+			Company: "org1", Namespace: testNamespace, Principal: "spiffe://org2.example/",
+			Permissions: uint32(permissionRead),
+		}
+		f.requireConfirmation(wire.Code_CODE_OK, 0, limit)
+		limit.Permissions = uint32(permissionList)
+		f.requireConfirmation(expected, 0, limit)
+	}
+}

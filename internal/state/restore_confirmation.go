@@ -1,12 +1,18 @@
 package state
 
 import (
+	"slices"
+
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+func hasListPermission(change *wire.TrustChange) bool {
+	return permission(change.Permissions)&permissionList != 0
+}
 
 // executeConfirmTrust applies a statement of the signer's root, as the restore applies one in an approval (C5).
 func (e *executor) executeConfirmTrust(confirm *wire.ConfirmTrust) wire.Code {
@@ -22,6 +28,9 @@ func (e *executor) executeConfirmTrust(confirm *wire.ConfirmTrust) wire.Code {
 	statement := &wire.TrustStatement{}
 	if e.rules.Decode(confirm.Statement, statement) != nil || e.members.CheckStatement(statement) != nil ||
 		!restore.IsValidConfirmation(company, statement) {
+		return wire.Code_CODE_INVALID
+	}
+	if !e.rules.Has(rules.ProtocolVersion3) && slices.ContainsFunc(statement.Changes, hasListPermission) {
 		return wire.Code_CODE_INVALID
 	}
 	wasConfirmed := !isUnconfirmed(e.loadCompany(company).GetRestoredTrust())
