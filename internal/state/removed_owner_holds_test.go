@@ -72,7 +72,8 @@ func TestRestoreHoldsGrantOfReturnedCompanyInNamespaceOfRemovedOne(t *testing.T)
 
 func TestReturnedOwnerClearsHoldsAndKeepsItsEarlierCertificates(t *testing.T) {
 	const member = 5
-	f := restoreWithRemovedOwner(t, rules.Revision4) // Later ones have one candidate at a time.
+	f := restoreWithRemovedOwner(t, rules.Current)
+	f.decide(buildRemoval("org5")) // Only one company can be a candidate.
 	f.decide(buildAddition(f.Companies[member].BuildEntry(f.now)))
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(member))
 	listHolds := func() []*wire.Hold {

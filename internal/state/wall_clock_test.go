@@ -76,7 +76,7 @@ func TestReplayKeepsWriteAfterWrappingKeyWithZeroNotBefore(t *testing.T) {
 
 func TestReplayKeepsApprovalsWithZeroNotBefore(t *testing.T) {
 	requireSameReplayLater(t, func(t *testing.T, f *fixture) {
-		change := &wire.ClusterChange{Kind: &wire.ClusterChange_RemoveMember{RemoveMember: "org7"}}
+		change := buildExpulsion("org7")
 		signApproval := func(member int, lifetime time.Duration) *operation.Request {
 			return f.signApprovalWith(f.Companies[member], issueWithZeroNotBefore(t, f.Companies[member], pki.RoleOperator, "admin", f.now.Add(lifetime)), change)
 		}
