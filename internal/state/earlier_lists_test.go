@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -64,6 +65,25 @@ func TestM11ExecutionGivesNoEarlierListItsQuorumBack(t *testing.T) {
 	f.requireApproval(wire.Code_CODE_APPROVAL_PENDING, f.owner, buildRemoval("org6"))
 	f.logMemberList(5)
 	f.decide(buildRemoval("org7"))
+}
+
+// The approvals bypass the client's check, as those of v0.4.0 do. org5 and org6 have not left the first list.
+func TestExecutionGivesNoEarlierListItsQuorumBackUnderProtocolVersion2(t *testing.T) {
+	f := newFixtureWithTwoSpares(t)
+	f.rules = rules.Revision4
+	firstList := f.getMembers()
+	f.decide(buildAddition(f.Companies[7].BuildEntry(f.now)))
+	f.logMemberList(7, 0, 1, 2, 3, 6)
+	hasLeft := func(member int) bool { return member != 4 && member != 5 }
+	require.False(t, firstList.CanMislead(f.getMembers(), hasLeft))
+	for _, member := range []int{0, 1, 2, 3, 6, 7} {
+		operator := f.Companies[member].Operator
+		f.executeBlock(f.signCommand(operator, f.buildApproval(operator, buildRemoval("org7"))))
+	}
+	canMislead := firstList.CanMislead(f.getMembers(), hasLeft)
+	knownbugtest.ExpectFailure(t, `the first list can mislead a voter`, func(t require.TestingT) {
+		require.False(t, canMislead, "the first list can mislead a voter")
+	})
 }
 
 func TestM11MemberWithNewRootGetsKeysOnceNoVoterLags(t *testing.T) {
