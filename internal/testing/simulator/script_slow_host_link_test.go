@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,6 +97,7 @@ func TestLargestValueCrossesSlowHostLinkBeforeItsDeadline(t *testing.T) {
 				durations = append(durations, measureLargestPut(t, kibibytesPerSecond, time.Duration(index)*37*time.Millisecond))
 			}
 			require.Less(t, orderstat.SelectMedian(durations), 90*time.Second)
+			require.Less(t, slices.Max(durations), 92*time.Second)
 		})
 	}
 }
