@@ -37,6 +37,7 @@ func TestWrongKeyFromOneIssuerDoesNotEnterSharedCache(t *testing.T) {
 	require.NoError(t, err)
 	commitment := envelope.ComputeCommitment(id, wrongKey)
 	c.SetScript(replicatest.EditResults(func(read *wire.Read, result *wire.QueryResult) bool {
+		result.Reset() // The stored keys of a prefetch must not be the right ones either.
 		result.Code, result.Wraps = wire.Code_CODE_OK, &wire.WrappedDataKey{
 			DataKey: &wire.DataKey{Version: 1, Commitment: commitment[:]}, Wraps: []*wire.KeyWrap{{DataKeyVersion: 1, Company: "org2", Ciphertext: wrap}},
 		}
