@@ -31,6 +31,14 @@ const (
 	permissionNames = permissionRead | permissionList
 )
 
+// addImpliedList returns p with permissionList if it has permissionRead, which allows all that the former does.
+func (p permission) addImpliedList() permission {
+	if p&permissionRead != 0 {
+		return p | permissionList
+	}
+	return p
+}
+
 func getPermissions(grant *wire.Grant) permission { return permission(restore.GetPermissions(grant)) }
 
 // namespaceAccess is a scope's record, with its recipients' invalidations, and an index of its principals.

@@ -74,7 +74,7 @@ func (e *executor) chargeSavedWrite(operations []*wire.Operation, changes []keyC
 
 // isNarrowerGrant reports whether grant allows less than previous, which may be nil, and nothing more.
 func isNarrowerGrant(grant, previous *wire.Grant) bool {
-	permissions, previousPermissions := getPermissions(grant), getPermissions(previous)
+	permissions, previousPermissions := getPermissions(grant).addImpliedList(), getPermissions(previous).addImpliedList()
 	isNoLonger := selectEarlierExpiry(grant.ExpiresAtNs, previous.GetExpiresAtNs()) == grant.ExpiresAtNs
 	return permissions&^previousPermissions == 0 && isNoLonger &&
 		(permissions != previousPermissions || grant.ExpiresAtNs != previous.GetExpiresAtNs())

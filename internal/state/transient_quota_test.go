@@ -40,6 +40,7 @@ func TestChangeLogIsBoundedByStorageQuota(t *testing.T) {
 		grant := f.buildGrant("org1", "spiffe://org1.example/grantee", permissions)
 		set := grant.GetSetGrant()
 		set.Namespace, set.Grant.ExpiresAtNs, set.Wraps = creation.Namespace, expiresAtNs, nil
+		set.Grant.Permissions = uint32(permissions & permissionList)
 		return grant
 	}
 	f.applyOperations(&wire.Operation{Kind: &wire.Operation_CreateNamespace{CreateNamespace: creation}})
@@ -67,6 +68,9 @@ func TestChangeLogIsBoundedByStorageQuota(t *testing.T) {
 	} {
 		f.requireWrite(wire.Code_CODE_RATE_LIMITED, f.owner, grant)
 	}
+	f.requireWrite(wire.Code_CODE_RATE_LIMITED, f.owner, buildGrant(permissionRead|permissionList, expiresAtNs))
+	f.applyOperations(buildGrant(permissionList, expiresAtNs))
+	f.requireWrite(wire.Code_CODE_RATE_LIMITED, f.owner, buildGrant(permissionRead, expiresAtNs))
 	f.advanceTime(10 * time.Second)
 	f.applyOperations(puts...)
 }
