@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // Vault adds the policies of a login's entity and of its groups to those of the role. They can also deny.
@@ -102,10 +103,10 @@ func (s *identityStore) listAncestors(groupIDs []string) []string {
 	return ancestors
 }
 
-// listRoles returns the roles with which a login can have alias.
+// listRoles returns the roles with which a login can have alias. Vault ignores the case of an alias's name.
 func (s *identityStore) listRoles(alias identityAlias) []*role {
 	return slices.DeleteFunc(slices.Clone(s.rolesByAccessor[alias.MountAccessor]), func(r *role) bool {
-		return r.aliasName != "" && r.aliasName != alias.Name
+		return r.aliasName != "" && !strings.EqualFold(r.aliasName, alias.Name)
 	})
 }
 
@@ -134,11 +135,14 @@ func (s *identityStore) applyPolicies(source string, alias identityAlias, policy
 		return
 	}
 	roles := s.listRoles(alias)
-	if len(roles) == 1 && roles[0].aliasName != "" {
-		roles[0].addPolicies(policyNames)
+	if len(roles) > 0 && roles[0].aliasName != "" { // Role IDs that differ only in case share their entity.
+		for _, r := range roles {
+			r.addPolicies(policyNames)
+		}
 		return
 	}
 	for _, name := range policyNames {
+		name = normalizePolicyName(name)
 		id, extra := [2]string{alias.MountAccessor, name}, s.buildACL([]string{name}, nil)
 		if len(roles) == 0 || s.appliedPolicies[id] || len(extra.ListRules()) == 0 {
 			continue

@@ -221,6 +221,21 @@ type jwtRole struct {
 	ClaimsType    string            `json:"bound_claims_type"`
 	UserClaim     string            `json:"user_claim"`
 	ClaimMappings map[string]string `json:"claim_mappings"`
+	GroupsClaim   string            `json:"groups_claim"`
+	IsUserPointer bool              `json:"user_claim_json_pointer"`
+}
+
+// listUnsupportedClaims names the claims that a login rule's workload would take for other claims.
+func (j jwtRole) listUnsupportedClaims() (unsupported []string) {
+	if strings.HasPrefix(j.UserClaim, "/") && !j.IsUserPointer {
+		unsupported = append(unsupported, `a user_claim that starts with "/", without user_claim_json_pointer`)
+	}
+	for _, name := range append(slices.Sorted(maps.Keys(j.ClaimMappings)), j.UserClaim) {
+		if strings.ContainsAny(name, "{}") {
+			unsupported = append(unsupported, fmt.Sprintf("the braces in the claim name %q", name))
+		}
+	}
+	return unsupported
 }
 
 func (s Source) readJWTRoles(ctx context.Context, installation *Installation, mount authMount) error {
@@ -237,8 +252,12 @@ func (s Source) readJWTRoles(ctx context.Context, installation *Installation, mo
 			continue
 		}
 		r := installation.newRole(mount, name, bounds.tokenSettings)
-		if len(bounds.Audiences) == 0 {
+		if r.unsupported = append(r.unsupported, bounds.listUnsupportedClaims()...); len(bounds.Audiences) == 0 {
 			r.unsupported = append(r.unsupported, "a role without bound_audiences")
+		}
+		if bounds.GroupsClaim != "" {
+			installation.addNotice("%s: its login rule also accepts a JWT without the groups_claim %q, which Vault refuses",
+				r, bounds.GroupsClaim)
 		}
 		r.constants, r.claimNames = map[string]string{"metadata.role": name}, map[string]string{"name": bounds.UserClaim}
 		r.claims, r.extraNameClaims = map[string]claim{}, []string{bounds.UserClaim}

@@ -87,9 +87,12 @@ func (i *Installation) newRole(mount authMount, name string, settings tokenSetti
 	return r
 }
 
+// normalizePolicyName returns the name under which Vault looks a policy up. Entities and groups keep it as typed.
+func normalizePolicyName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
+
 func (r *role) addPolicies(names []string) {
 	for _, name := range names {
-		r.policyNames = append(r.policyNames, strings.ToLower(strings.TrimSpace(name)))
+		r.policyNames = append(r.policyNames, normalizePolicyName(name))
 	}
 	slices.Sort(r.policyNames)
 	r.policyNames = slices.Compact(r.policyNames)

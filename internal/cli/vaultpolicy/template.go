@@ -6,6 +6,8 @@ import (
 	"strings"
 )
 
+const wildcardCharacters = "*+"
+
 var templatePattern = regexp.MustCompile(`\{\{(.*?)\}\}`)
 
 // ValueKind is what is known about the value of a template's expression.
@@ -36,7 +38,11 @@ func (r Resolver) resolveTemplate(template string) Value {
 	if r == nil {
 		return Value{}
 	}
-	return r(getExpression(template))
+	value := r(getExpression(template))
+	if value.Kind == ValueKnown && strings.ContainsAny(value.Text, wildcardCharacters) {
+		return Value{} // Vault refuses it, and in the path it would match other identities' keys.
+	}
+	return value
 }
 
 func getExpression(template string) string { return strings.TrimSpace(template[2 : len(template)-2]) }
@@ -143,7 +149,7 @@ func (s *valueSearch) matchValue(expression, template, path string) {
 		}
 		return
 	}
-	terminators := "*+" // Vault would take such a value for a wildcard.
+	terminators := wildcardCharacters
 	if s.resolve(expression).Kind != ValueAny {
 		terminators += "/"
 	}
