@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
@@ -29,7 +30,25 @@ type AccessChange struct {
 	RemoveGrants []ScopedGrant
 	// BatchTimeout, if not 0, bounds each batch of the change.
 	BatchTimeout time.Duration
+	// OnProgress, if not nil, is called as steps finish, and never concurrently. A step is a grant, a removal, or the
+	// preparation of a prefix or key.
+	OnProgress func(finishedCount, totalCount int)
 }
+
+// trackProgress returns the function that reports stepCount more of totalCount steps to c.OnProgress.
+func (c AccessChange) trackProgress(totalCount int) (addSteps func(stepCount int)) {
+	var mutex sync.Mutex
+	finishedCount := 0
+	return func(stepCount int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if finishedCount += stepCount; c.OnProgress != nil {
+			c.OnProgress(finishedCount, totalCount)
+		}
+	}
+}
+
+func ignoreSteps(int) {}
 
 // ChangeAccess is CreateNamespace, Grant and RevokeGrant for any number of scopes, in few writes. It validates the whole
 // change before the first. It is not atomic: after an error, repeat the call.
@@ -74,16 +93,18 @@ func (s *Session) changeAccess(ctx context.Context, change AccessChange) error {
 	if err := s.createMissingNamespaces(ctx, change.CreateNamespaces, change.BatchTimeout); err != nil {
 		return err
 	}
-	if err := s.prepareScopes(ctx, slices.Compact(innerScopes), change.BatchTimeout); err != nil {
+	innerScopes = slices.Compact(innerScopes)
+	addSteps := change.trackProgress(len(innerScopes) + len(grants) + len(removals))
+	if err := s.prepareScopes(ctx, innerScopes, change.BatchTimeout, addSteps); err != nil {
 		return err
 	}
-	if _, err := s.writeAccessBatches(ctx, grants, change.BatchTimeout); err != nil {
+	if _, err := s.writeAccessBatches(ctx, grants, change.BatchTimeout, addSteps); err != nil {
 		return err
 	}
 	// Neither a company without a usable wrapping key, nor a value that cannot be copied, must prevent the removals.
 	wrapErr := s.completeRecipients(ctx, companiesByScope, change.BatchTimeout)
 	completionErr := s.completeGrants(ctx, change.CompleteGrants, change.BatchTimeout)
-	_, err := s.writeAccessBatches(ctx, removals, change.BatchTimeout)
+	_, err := s.writeAccessBatches(ctx, removals, change.BatchTimeout, addSteps)
 	return errors.Join(wrapErr, completionErr, err)
 }
 
@@ -120,19 +141,20 @@ func (s *Session) createMissingNamespaces(ctx context.Context, namespaces []stri
 			operations, isPresent[namespace] = append(operations, buildNamespaceCreation(namespace)), true
 		}
 	}
-	_, err = s.writeAccessBatches(ctx, operations, batchTimeout)
+	_, err = s.writeAccessBatches(ctx, operations, batchTimeout, ignoreSteps)
 	return err
 }
 
 // writeAccessBatches commits operations in order, in as many transactions as they need, and returns the last result.
 func (s *Session) writeAccessBatches(
-	ctx context.Context, operations []*wire.Operation, batchTimeout time.Duration,
+	ctx context.Context, operations []*wire.Operation, batchTimeout time.Duration, addSteps func(stepCount int),
 ) (result WriteResult, err error) {
 	for batchSize := accessBatchSize; len(operations) > 0; {
 		batch := operations[:min(len(operations), batchSize)]
 		switch result, err = s.writeAccessBatch(ctx, batch, batchTimeout); {
 		case err == nil:
 			operations = operations[len(batch):]
+			addSteps(len(batch))
 		case errors.Is(err, ErrTooMuchWork) && len(batch) > 1:
 			batchSize = len(batch) / 2
 		default:

@@ -206,7 +206,7 @@ func (s *Session) GrantWithTimeout(
 			if err := s.checkInnerGrant(ctx, scope, operations, companies, batchTimeout); err != nil {
 				return WriteResult{}, err
 			}
-			if err := s.prepareScopes(ctx, []string{scope}, batchTimeout); err != nil {
+			if err := s.prepareScopes(ctx, []string{scope}, batchTimeout, ignoreSteps); err != nil {
 				return WriteResult{}, err
 			}
 		}

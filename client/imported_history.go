@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -14,8 +15,12 @@ import (
 // source. So the first grant purges such a key and saves its whole history again, in one transaction. Numbers without
 // the base version restart at 1 after a purge, so each version keeps its own.
 
-// maxConcurrentHistoryCount bounds the keys of one scope whose histories are in memory.
-const maxConcurrentHistoryCount = 16
+const (
+	// maxConcurrentHistoryCount bounds the keys of one scope whose histories are being read.
+	maxConcurrentHistoryCount = 16
+	// maxSharedHistoryBytes bounds the values of a key that shares a transaction, so that one holds a batch of keys.
+	maxSharedHistoryBytes = 8 << 10
+)
 
 // errHistoryNotRewritable reports a history that has another writer than an import, or exceeds one transaction.
 var errHistoryNotRewritable = errors.New("the history is not only an import's, or does not fit into one transaction")
@@ -32,27 +37,53 @@ func (r *reencryption) isRewriteCandidate(ctx context.Context, result *encrypted
 	return !hasHadGrant, err
 }
 
-// rewriteHistories rewrites the history of each of keys, and returns those for which that is impossible.
-func (r *reencryption) rewriteHistories(ctx context.Context, keys []string) (remaining []string, _ error) {
-	isRewritten := make([]bool, len(keys))
+// isNotRewritable reports whether err concerns the histories of a transaction, and not the session or the cluster.
+func isNotRewritable(err error) bool {
+	return errors.Is(err, errHistoryNotRewritable) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrTooMuchWork) ||
+		errors.Is(err, ErrQuotaExceeded) || IsUndecryptable(err)
+}
+
+// runForHistories calls run concurrently, and returns the first error.
+func runForHistories(ctx context.Context, keys []string, run func(ctx context.Context, index int) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentHistoryCount)
-	for index, key := range keys {
-		group.Go(func() error {
-			err := r.runBatchUntilNoConflict(ctx, func(ctx context.Context) error { return r.rewriteHistory(ctx, key) })
-			isRewritten[index] = err == nil
-			isImpossible := errors.Is(err, errHistoryNotRewritable) || errors.Is(err, ErrNotFound) ||
-				errors.Is(err, ErrTooMuchWork) || errors.Is(err, ErrQuotaExceeded) || IsUndecryptable(err)
-			if isImpossible {
-				r.session.client.logger.Warn("the grant cannot keep the version numbers of an imported key",
-					"key", key, "error", err)
-				return nil
-			}
-			return err
-		})
+	for index := range keys {
+		group.Go(func() error { return run(ctx, index) })
 	}
-	err := group.Wait()
-	for index, key := range keys {
+	return group.Wait()
+}
+
+// rewriteHistories rewrites the history of each of keys, and returns those for which that is impossible.
+func (r *reencryption) rewriteHistories(ctx context.Context, keys []string) (remaining []string, _ error) {
+	batchSize, err := r.computeBatchSize(ctx, len(keys))
+	if err != nil {
+		return nil, err
+	}
+	var singleKeys []string
+	for batch := range slices.Chunk(keys, max(1, batchSize)) {
+		batchRemainder, err := r.rewriteSmallHistories(ctx, batch)
+		if err != nil {
+			return nil, err
+		}
+		singleKeys = append(singleKeys, batchRemainder...)
+	}
+	isRewritten := make([]bool, len(singleKeys))
+	err = runForHistories(ctx, singleKeys, func(ctx context.Context, index int) error {
+		err := r.runBatchUntilNoConflict(ctx, func(ctx context.Context) error {
+			operations, err := r.planRewrite(ctx, singleKeys[index], MaxTransactionBytes)
+			if err != nil {
+				return err
+			}
+			return r.commitRewrites(ctx, operations)
+		})
+		if isRewritten[index] = err == nil; isNotRewritable(err) {
+			r.session.client.logger.Warn("the grant cannot keep the version numbers of an imported key",
+				"key", singleKeys[index], "error", err)
+			return nil
+		}
+		return err
+	})
+	for index, key := range singleKeys {
 		if !isRewritten[index] {
 			remaining = append(remaining, key)
 		}
@@ -60,23 +91,73 @@ func (r *reencryption) rewriteHistories(ctx context.Context, keys []string) (rem
 	return remaining, err
 }
 
-// rewriteHistory returns ErrConflict if key changes meanwhile.
-func (r *reencryption) rewriteHistory(ctx context.Context, key string) error {
+// rewriteSmallHistories shares transactions between keys. It returns the keys that need their own, also after a
+// conflict.
+func (r *reencryption) rewriteSmallHistories(ctx context.Context, keys []string) (remaining []string, _ error) {
+	plans := make([][]Operation, len(keys))
+	if err := runForHistories(ctx, keys, func(ctx context.Context, index int) error {
+		err := r.runBatch(ctx, func(ctx context.Context) (err error) {
+			plans[index], err = r.planRewrite(ctx, keys[index], maxSharedHistoryBytes)
+			return err
+		})
+		if isNotRewritable(err) {
+			return nil
+		}
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	var operations []Operation
+	var pendingKeys []string
+	for index, key := range keys {
+		if plans[index] == nil {
+			remaining = append(remaining, key)
+		} else {
+			operations, pendingKeys = append(operations, plans[index]...), append(pendingKeys, key)
+		}
+		if index+1 < len(keys) && len(operations)+len(plans[index+1]) <= MaxTransactionOperations {
+			continue
+		}
+		err := r.runBatch(ctx, func(ctx context.Context) error { return r.commitRewrites(ctx, operations) })
+		if errors.Is(err, ErrConflict) || isNotRewritable(err) {
+			remaining = append(remaining, pendingKeys...)
+		} else if err != nil {
+			return nil, err
+		}
+		operations, pendingKeys = nil, nil
+	}
+	return remaining, nil
+}
+
+// commitRewrites returns ErrConflict if a key has changed since its planRewrite.
+func (r *reencryption) commitRewrites(ctx context.Context, operations []Operation) error {
+	if len(operations) == 0 {
+		return nil
+	}
+	_, err := r.session.Commit(ctx, operations...)
+	if errors.Is(err, ErrInvalid) { // It exceeds a limit of transactions.
+		return errors.Join(errHistoryNotRewritable, err)
+	}
+	return err
+}
+
+// planRewrite returns the operations that rewrite a history with up to maxBytes of values, or nil if none are needed.
+func (r *reencryption) planRewrite(ctx context.Context, key string, maxBytes int) ([]Operation, error) {
 	// This read comes first, so that its change condition covers the others.
 	current, err := r.session.Get(ctx, key)
-	if err != nil && current.Version == 0 {
-		return err
+	if err != nil && (current.Version == 0 || !errors.Is(err, ErrNotFound)) {
+		return nil, err
 	}
 	if int(current.ScopeLength) >= len(r.scope) { // The pass over another scope has rewritten it.
-		return nil
+		return nil, nil
 	}
 	metadata, err := r.session.GetMetadata(ctx, key)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	versions, err := r.buildHistory(ctx, key, &metadata, current)
+	versions, err := r.buildHistory(ctx, key, &metadata, current, maxBytes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// The key's own settings would refuse or prune the puts.
 	retention := MetadataUpdate{MaxVersions: new(uint32(len(metadata.Versions)))}
@@ -84,20 +165,18 @@ func (r *reencryption) rewriteHistory(ctx context.Context, key string) error {
 		MaxVersions: &metadata.MaxVersions, CASRequired: &metadata.CASRequired,
 		DeleteVersionAfter: &metadata.DeleteVersionAfter, SetCustomMetadata: metadata.CustomMetadata,
 	}
-	operations := slices.Concat([]Operation{
+	// An import ID on the metadata outlasts the versions, and tells a rollback that the key is older than its times.
+	update := NewUpdateMetadata(key, settings).WithImportID(cmp.Or(metadata.ImportID, current.ImportID))
+	return slices.Concat([]Operation{
 		NewChangeCondition(key, current.ChangeSequence, current.ChangeIndex), NewPurge(key),
 		NewUpdateMetadata(key, retention),
-	}, versions, []Operation{NewUpdateMetadata(key, settings).WithImportID(metadata.ImportID)})
-	if _, err = r.session.Commit(ctx, operations...); errors.Is(err, ErrInvalid) { // It exceeds a limit of transactions.
-		return errors.Join(errHistoryNotRewritable, err)
-	}
-	return err
+	}, versions, []Operation{update}), nil
 }
 
 // buildHistory returns the operations that give a purged key the versions of metadata. Empty puts, which the later
 // ones prune, stand for the pruned versions.
 func (r *reencryption) buildHistory(
-	ctx context.Context, key string, metadata *KeyMetadata, current Secret,
+	ctx context.Context, key string, metadata *KeyMetadata, current Secret, maxBytes int,
 ) (operations []Operation, _ error) {
 	isForeign := func(version VersionInfo) bool {
 		return version.ImportID == 0 || version.ScopeLength < current.ScopeLength
@@ -116,12 +195,15 @@ func (r *reencryption) buildHistory(
 			continue
 		}
 		secret, err := connpool.RetryRequest(ctx, ErrRateLimited, func() (Secret, error) {
+			if version.Version == current.Version && !current.IsDeleted {
+				return current, nil
+			}
 			return r.session.GetDeletedVersion(ctx, key, version.Version)
 		})
 		if err != nil {
 			return nil, err
 		}
-		if byteCount += len(secret.Value); byteCount > MaxTransactionBytes {
+		if byteCount += len(secret.Value); byteCount > maxBytes {
 			return nil, errHistoryNotRewritable
 		}
 		if secret.VersionInfo = version; version.IsDeleted {

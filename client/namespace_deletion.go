@@ -99,7 +99,7 @@ func (s *Session) deleteScope(ctx context.Context, scope string, batchTimeout ti
 	}
 	// The last transaction is never split, so a refusal of the deletion keeps as much as possible.
 	lastIndex := max(0, len(operations)-accessBatchSize)
-	if _, err := s.writeAccessBatches(ctx, operations[:lastIndex], batchTimeout); err != nil {
+	if _, err := s.writeAccessBatches(ctx, operations[:lastIndex], batchTimeout, ignoreSteps); err != nil {
 		return WriteResult{}, err
 	}
 	return s.writeAccessBatch(ctx, operations[lastIndex:], batchTimeout)

@@ -62,12 +62,14 @@ func buildScopeCreation(scope string) *wire.Operation {
 
 // prepareScopes precedes the grants on prefixes and keys. Once a scope exists, every put there is under its own data key,
 // so one pass over its values suffices (S6).
-func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeout time.Duration) error {
+func (s *Session) prepareScopes(
+	ctx context.Context, scopes []string, batchTimeout time.Duration, addSteps func(stepCount int),
+) error {
 	operations := make([]*wire.Operation, len(scopes))
 	for index, scope := range scopes {
 		operations[index] = buildScopeCreation(scope)
 	}
-	if _, err := s.writeAccessBatches(ctx, operations, batchTimeout); err != nil {
+	if _, err := s.writeAccessBatches(ctx, operations, batchTimeout, ignoreSteps); err != nil {
 		return err
 	}
 	finder := s.newGapFinder(batchTimeout)
@@ -75,7 +77,12 @@ func (s *Session) prepareScopes(ctx context.Context, scopes []string, batchTimeo
 		if err := finder.completeInheritedRecipients(ctx, scope); err != nil { // It must prevent no grant or removal.
 			s.client.logger.Warn("cannot wrap the data keys that a deleted scope has left", "scope", scope, "error", err)
 		}
-		return (&reencryption{session: s, scope: scope, batchTimeout: batchTimeout, retries: finder.retries}).saveValues(ctx)
+		pending := &reencryption{session: s, scope: scope, batchTimeout: batchTimeout, retries: finder.retries}
+		err := pending.saveValues(ctx)
+		if err == nil {
+			addSteps(1)
+		}
+		return err
 	})
 }
 

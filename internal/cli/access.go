@@ -30,13 +30,7 @@ An operator or auditor compares FILE with the whole company, and an administrato
 
 func newAccessGroupCommand() *cobra.Command {
 	return newGroupCommand("access", "Manage and review your company's namespaces and grants with a file",
-		newPlanCommand(applyPlan, true, &cobra.Command{
-			Use:   "apply FILE|-",
-			Short: "Create the namespaces and set the grants of a file",
-			Long: "Validate FILE, print the plan, and apply it. An invalid file changes nothing, and a second run has no effect.\n" +
-				"--timeout applies to the comparison and to each batch of checks and changes." + accessFileHelp,
-			Example: "  heptad access apply access.toml\n  heptad access apply access.toml --prune",
-		}),
+		newApplyAccessCommand(),
 		newPlanCommand(reportDifference, false, &cobra.Command{
 			Use:     "diff FILE|-",
 			Short:   "Print what apply would change",
@@ -44,6 +38,31 @@ func newAccessGroupCommand() *cobra.Command {
 			Example: "  heptad access diff access.toml --prune",
 		}),
 		newExportAccessCommand(), newListAccessCommand(), newImportVaultAccessCommand(), newVerifyVaultCommand())
+}
+
+func newApplyAccessCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "apply FILE|-",
+		Short: "Create the namespaces and set the grants of a file",
+		Long: "Validate FILE, print the plan, and apply it. An invalid file changes nothing, and a second run has no " +
+			"effect.\n--timeout applies to the comparison and to each batch of checks and changes." + accessFileHelp,
+		Example: "  heptad access apply access.toml\n  heptad access apply access.toml --prune",
+	}
+	var showsProgress bool
+	addProgressFlag(command, &showsProgress)
+	return newPlanCommand(func(session *client.Session, call *invocation, plan *accessfile.Plan) error {
+		var addItem func()
+		shownCount := 0
+		plan.OnProgress = func(finishedCount, totalCount int) {
+			if addItem == nil {
+				addItem = startProgress("Scopes and grants", totalCount, showsProgress)
+			}
+			for ; shownCount < finishedCount; shownCount++ {
+				addItem()
+			}
+		}
+		return applyPlan(session, call, plan)
+	}, true, command)
 }
 
 type planAction func(session *client.Session, call *invocation, plan *accessfile.Plan) error

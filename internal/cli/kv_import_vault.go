@@ -2,11 +2,9 @@ package cli
 
 import (
 	"cmp"
-	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -15,6 +13,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/cli/importexport"
 	"github.com/rivenmoor/heptad/internal/cli/secretfile"
+	"github.com/rivenmoor/heptad/internal/network/providerhttp"
 )
 
 const (
@@ -97,7 +96,7 @@ func (o vaultOptions) buildClient(call *invocation) (*importexport.VaultClient, 
 			return nil, newUsageError("%s: %w", o.tokenPath, err)
 		}
 	}
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: importexport.VaultConcurrency}
+	var authorities *x509.CertPool
 	if path := cmp.Or(o.certificatePath, os.Getenv("VAULT_CACERT")); path != "" {
 		certificates, err := call.readInput(path, maxVaultCertificateBytes)
 		if err != nil {
@@ -106,14 +105,13 @@ func (o vaultOptions) buildClient(call *invocation) (*importexport.VaultClient, 
 		if certificates, err = secretfile.DecodeText(certificates); err != nil {
 			return nil, newUsageError("%s contains no PEM certificate: %w", path, err)
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		if authorities = x509.NewCertPool(); !authorities.AppendCertsFromPEM(certificates) {
 			return nil, newUsageError("%s contains no PEM certificate", path)
 		}
 	}
 	source := &importexport.VaultClient{
-		Transport: transport, Address: address, Token: strings.TrimSpace(string(token)), Namespace: cmp.Or(o.namespace, os.Getenv("VAULT_NAMESPACE")),
-		Timeout: call.timeout,
+		Transport: providerhttp.NewTransport(authorities), Address: address, Token: strings.TrimSpace(string(token)),
+		Namespace: cmp.Or(o.namespace, os.Getenv("VAULT_NAMESPACE")), Timeout: call.timeout,
 	}
 	if source.Token == "" {
 		return nil, newUsageError("no Vault token: pass --token-file or set $VAULT_TOKEN")

@@ -58,3 +58,4 @@
 | [2250-imported-numbers-after-a-grant](2250-imported-numbers-after-a-grant.md) | A grant shifted the version numbers of imported keys |
 | [2251-translation-of-vault-policies](2251-translation-of-vault-policies.md) | Translating Vault's policies without widening access |
 | [2252-time-of-a-migration](2252-time-of-a-migration.md) | Where the time of a migration goes |
+| [2570-test-of-the-migration](2570-test-of-the-migration.md) | What a second installation showed about the migration from Vault |

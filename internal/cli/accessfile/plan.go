@@ -23,6 +23,8 @@ type Plan struct {
 	KeptGrants []client.ScopedGrant `json:"kept_grants,omitempty"`
 	// ExpiredGrants are those in the file whose expiry time has passed.
 	ExpiredGrants []client.ScopedGrant `json:"expired_grants,omitempty"`
+	// OnProgress is as in client.AccessChange.
+	OnProgress func(finishedCount, totalCount int) `json:"-"`
 	// uncheckedGrants match the file and have no stored flag IsIncomplete. AddIncompleteGrants searches them for gaps.
 	uncheckedGrants []client.ScopedGrant
 }
@@ -133,6 +135,7 @@ func (p *Plan) CountChanges() int {
 func (p *Plan) BuildChange(batchTimeout time.Duration) client.AccessChange {
 	change := client.AccessChange{CreateNamespaces: p.CreatedNamespaces, RemoveGrants: p.RemovedGrants, BatchTimeout: batchTimeout}
 	change.SetGrants, change.CompleteGrants = slices.Clone(p.AddedGrants), p.IncompleteGrants
+	change.OnProgress = p.OnProgress
 	for _, changed := range p.ChangedGrants {
 		change.SetGrants = append(change.SetGrants, changed.ScopedGrant)
 	}

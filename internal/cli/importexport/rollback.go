@@ -55,7 +55,19 @@ func (r rollback) planFromHistory(ctx context.Context, current client.GetResult,
 	if !metadata.CreatedAt.After(r.targetTime) && metadata.GetVaultVersion(metadata.OldestVersion) > 1 {
 		return planSkip("its oldest retained version, %d, is from a later time", metadata.OldestVersion), nil
 	}
+	if metadata.CreatedAt.After(r.targetTime) && mayBeRewritten(metadata) {
+		return planSkip("a grant or an import may have saved its history again at %s, and it has no earlier times; "+
+			"roll back to that time, or use `kv restore`", metadata.CreatedAt.UTC().Format(time.RFC3339Nano)), nil
+	}
 	return r.planAbsence(current), nil
+}
+
+// mayBeRewritten reports whether a key has imported versions under an inner scope's data key, after a purge. A first
+// grant leaves that, so the key's creation time does not show that it was absent before.
+func mayBeRewritten(metadata *client.KeyMetadata) bool {
+	isImported := func(version client.VersionInfo) bool { return version.ImportID != 0 }
+	return metadata.BaseVersion > 0 && len(metadata.Versions) > 0 && metadata.Versions[0].ScopeLength > 0 &&
+		(metadata.ImportID != 0 || slices.ContainsFunc(metadata.Versions, isImported))
 }
 
 // planVersion takes the version that was current at the target time.

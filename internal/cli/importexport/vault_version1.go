@@ -39,7 +39,11 @@ func (k *keyImport) copyVersion1Key(ctx context.Context) error {
 		return fmt.Errorf("%w: its current version was written or changed here, and differs from Vault's value", ErrDiverged)
 	}
 	put := client.NewPut(k.Key, value).WithExpectedVersion(k.current.CurrentVersion).WithImportID(version1ImportID)
-	if err := k.commitIfUnchanged(ctx, []client.Operation{put}); err != nil {
+	operations := []client.Operation{put}
+	if k.Action == ActionUpdate { // Vault shows no reader the value that it has replaced.
+		operations = append(operations, client.NewDelete(k.Key, k.current.Version).WithImportID(version1ImportID))
+	}
+	if err := k.commitIfUnchanged(ctx, operations); err != nil {
 		return err
 	}
 	k.VersionCount = 1

@@ -14,6 +14,8 @@ type versionCopy struct {
 	number uint64
 	// value is nil for a placeholder.
 	value []byte
+	// isDeleted marks a value that Vault has soft-deleted, and that comes from the history that is replaced.
+	isDeleted bool
 }
 
 // versionAppender saves new versions in as many transactions as they need. Only the last may leave a key that has a
@@ -29,16 +31,34 @@ type versionAppender struct {
 func (k *keyImport) copyVersions(ctx context.Context, firstVersion uint64) error {
 	appender := &versionAppender{keyImport: k}
 	for number := firstVersion; number <= k.original.CurrentVersion; number++ {
-		value, err := k.fetchValue(ctx, number)
-		for err == nil && !appender.hasRoomFor(value) {
+		version, err := k.fetchVersion(ctx, number)
+		for err == nil && !appender.hasRoomFor(version.value) {
 			err = appender.commitPart(ctx)
 		}
 		if err != nil {
 			return err
 		}
-		appender.pending = append(appender.pending, versionCopy{number: number, value: value})
+		appender.pending = append(appender.pending, version)
 	}
 	return appender.commitPending(ctx, len(appender.pending), false)
+}
+
+// fetchVersion takes a value that Vault has soft-deleted from the history that the import replaces, if that has it.
+func (k *keyImport) fetchVersion(ctx context.Context, number uint64) (versionCopy, error) {
+	value, err := k.fetchValue(ctx, number)
+	state, isRetained := k.original.Versions[number]
+	if err != nil || value != nil || !k.replacesHistory || !isRetained || state.IsDestroyed {
+		return versionCopy{number: number, value: value}, err
+	}
+	for _, version := range k.existing.Versions {
+		if vaultNumber, _ := k.getVaultVersion(version); vaultNumber == number && !version.IsDestroyed {
+			secret, err := sendRequest(ctx, k.importer, func(ctx context.Context) (client.Secret, error) {
+				return k.importer.Session.GetDeletedVersion(ctx, k.Key, version.Version)
+			})
+			return versionCopy{number: number, value: append([]byte{}, secret.Value...), isDeleted: true}, err
+		}
+	}
+	return versionCopy{number: number}, nil
 }
 
 func (a *versionAppender) hasRoomFor(value []byte) bool {
@@ -80,6 +100,10 @@ func (a *versionAppender) commitPending(ctx context.Context, versionCount int, e
 		state, isRetained := a.original.Versions[version.number]
 		importID := a.baseImportID + version.number
 		switch {
+		case version.isDeleted:
+			operations = append(operations, client.NewPut(a.Key, version.value).WithImportID(importID),
+				client.NewDelete(a.Key).WithImportID(importID))
+			continue
 		case version.value != nil:
 			a.currentPut = new(client.NewPut(a.Key, version.value).WithDefaultExpiry(state.DeletionTime.value))
 			operations = append(operations, a.currentPut.WithImportID(importID))

@@ -74,3 +74,9 @@ func TestListGrantNamesItsProtocolVersion(t *testing.T) {
 	require.Contains(t, f.requireStatus(t, 2, "access", "apply", writeFile(t, file)), expected)
 	f.requireStatus(t, 3, "namespace", "show", "org1/new")
 }
+
+func (f *fixture) testApplyShowsProgress(t *testing.T) {
+	const grant = "[[grant]]\nscope = 'org1/default/apply-progress/'\npermission = 'read'\ngrantee = "
+	path := writeFile(t, grant+"'org1/first'\n"+grant+"'org1/second'\n")
+	require.Contains(t, f.requireStatus(t, 0, "access", "apply", path, "--progress"), "(3/3)")
+}

@@ -1,8 +1,10 @@
 package delivery
 
 import (
+	"encoding/pem"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -135,4 +137,19 @@ func (f *fixture) testReimportAfterEarlierReleasesGrant(t *testing.T) {
 		require.Equal(t, []string{"removed", "2"}, f.listVersionValues(t, key))
 		require.Contains(t, importVault(0), "1 unchanged")
 	}
+}
+
+func (f *fixture) testImportVerifiesVaultCertificate(t *testing.T) {
+	const prefix = "org1/default/import-tls/"
+	vault, _ := f.startVault(t, prefix)
+	vault.storeKey("key", "", `{"value":"1"}`)
+	server := httptest.NewTLSServer(vault)
+	t.Cleanup(server.Close)
+	arguments := []string{
+		"kv", "import-vault", prefix, "--mount", "secret", "--address", server.URL, "--token-file", writeFile(t, "token"),
+	}
+	require.Contains(t, f.requireStatus(t, 1, arguments...), "unknown authority")
+	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	f.requireStatus(t, 0, append(arguments, "--ca-cert", writeFile(t, string(certificate)))...)
+	f.requireValues(t, prefix, map[string]string{"key": "1"})
 }

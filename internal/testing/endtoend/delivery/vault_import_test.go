@@ -160,4 +160,5 @@ func (f *fixture) testVaultVersion1Import(t *testing.T) {
 	vault.responses.Store("a/b?", `{"value":"second"}`)
 	require.Contains(t, importVault(1), "1 updated, 0 unchanged, 1 skipped")
 	f.requireValues(t, prefix, map[string]string{"a/b": "second", "native": "written here"})
+	f.requireStatus(t, 3, "kv", "get", prefix+"a/b", "--version", "1") // Vault no longer shows it either.
 }

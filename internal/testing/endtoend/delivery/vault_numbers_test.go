@@ -2,7 +2,9 @@ package delivery
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,4 +121,73 @@ func (f *fixture) testGranteeCannotForgeImport(t *testing.T) {
 	f.requireStatus(t, 0, "namespace", "grant", key, "org3")
 	secret, err := grantee.GetDeletedVersion(endtoend.NewContext(t), key, f.getMetadata(t, key).CurrentVersion)
 	require.ErrorIs(t, err, client.ErrDenied, string(secret.Value))
+}
+
+// testRollbackSkipsRewrittenKeys rolls back to a time between an import and a first grant, at which each key had a
+// value.
+func (f *fixture) testRollbackSkipsRewrittenKeys(t *testing.T) {
+	const prefix = "org1/default/numbers-rollback/"
+	vault, importVault := f.startVault(t, prefix)
+	vault.responses.Store("metadata/?list=true", `{"keys":["key","pruned"]}`)
+	vault.storeKey("key", "", `{"value":"1"}`)
+	vault.storeKey("pruned", "", `{"value":"1"}`)
+	importVault(0)
+	result, err := f.session.UpdateMetadata(endtoend.NewContext(t), prefix+"pruned",
+		client.MetadataUpdate{MaxVersions: new(uint32(1))})
+	require.NoError(t, err, result)
+	importTime := f.getMetadata(t, prefix+"pruned").UpdatedAt.Format(time.RFC3339Nano)
+	f.requireStatus(t, 0, "namespace", "grant", prefix, "org2")
+	grantTime := f.getMetadata(t, prefix+"key").CreatedAt.Format(time.RFC3339Nano)
+	for _, name := range []string{"key", "pruned", "new"} {
+		f.putValue(t, prefix+name, "mistake")
+	}
+
+	output := f.requireStatus(t, 1, "kv", "rollback", prefix, "--at", importTime, "--delete-new")
+	require.Contains(t, output, "2 skipped, 1 deleted")
+	require.Contains(t, output, "saved its history again at "+grantTime)
+	f.requireStatus(t, 0, "kv", "rollback", prefix+"key", "--at", grantTime)
+	f.requireValues(t, prefix, map[string]string{"key": "1", "pruned": "mistake"})
+}
+
+// testRenumberingKeepsDeletedValue has an import replace a shifted history with a value that Vault no longer returns.
+func (f *fixture) testRenumberingKeepsDeletedValue(t *testing.T) {
+	const prefix, key = "org1/default/numbers-replaced/", "org1/default/numbers-replaced/key"
+	vault, importVault := f.startVault(t, prefix)
+	vault.storeKey("key", "", `{"value":"1"}`, `{"value":"2"}`)
+	importVault(0)
+	importID := f.getMetadata(t, key).Versions[1].ImportID
+	_, err := f.session.Commit(endtoend.NewContext(t), client.NewPut(key, []byte("2")).WithImportID(importID)) // A copy.
+	require.NoError(t, err)
+
+	vault.storeKey("key", "", "deleted", `{"value":"2"}`)
+	importVault(0)
+	require.Equal(t, map[uint64]string{1: "deleted", 2: "2"}, mapVaultNumbers(t, f.session, key))
+	require.Contains(t, importVault(0), "1 unchanged")
+	_, err = f.session.Undelete(endtoend.NewContext(t), key, f.getMetadata(t, key).OldestVersion)
+	require.NoError(t, err)
+	require.Equal(t, map[uint64]string{1: "1", 2: "2"}, mapVaultNumbers(t, f.session, key))
+}
+
+// testGrantSharesTransactions has more small keys than one transaction holds, and one that needs its own.
+func (f *fixture) testGrantSharesTransactions(t *testing.T) {
+	const prefix, keyCount = "org1/default/numbers-many/", 120
+	vault, importVault := f.startVault(t, prefix)
+	values := map[string]string{"key-50-large": strings.Repeat("x", 16<<10)}
+	for index := range keyCount {
+		values[fmt.Sprint("key-", index)] = fmt.Sprint(index)
+	}
+	names := slices.Sorted(maps.Keys(values))
+	vault.responses.Store("metadata/?list=true", `{"keys":["`+strings.Join(names, `","`)+`"]}`)
+	for name, value := range values {
+		vault.storeKey(name, "", `{"value":"first"}`, `{"value":"`+value+`"}`)
+	}
+	importVault(0)
+	f.requireStatus(t, 0, "namespace", "grant", prefix, "org2")
+	grantee, writes := f.OpenSession(1), map[[2]uint64]bool{}
+	for name, value := range values {
+		require.Equal(t, map[uint64]string{1: "first", 2: value}, mapVaultNumbers(t, grantee, prefix+name), name)
+		version := f.getMetadata(t, prefix+name).Versions[0]
+		writes[[2]uint64{version.Sequence, uint64(version.Index)}] = true
+	}
+	require.Len(t, writes, 3)
 }
