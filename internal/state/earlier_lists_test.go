@@ -53,7 +53,7 @@ func TestM11ExecutionGivesNoEarlierListItsQuorumBack(t *testing.T) {
 	f.decide(buildAddition(f.Companies[7].BuildEntry(f.now)))
 	f.logMemberList(7)
 	f.requireApproval(wire.Code_CODE_VOTERS_LAGGING, f.owner, buildRemoval("org5"))
-	f.logMemberList(0, 1, 2, 3, 6)
+	f.logMemberList(0, 1, 2, 3, 6, 7)
 
 	// org5, org6, org7 and two Byzantine members would be five of the first seven.
 	f.requireApproval(wire.Code_CODE_VOTERS_LAGGING, f.owner, buildRemoval("org7"))
@@ -142,7 +142,7 @@ func TestM11ExpelledMemberKeepsQuorumSizeUntilItReturnsOrIsRemoved(t *testing.T)
 	f.logMemberList(6)
 	requireSizes(6, 7, 5)
 	f.decide(buildAddition(f.Companies[7].BuildEntry(f.now)))
-	f.logMemberList(7, 0, 1, 2, 3, 4, 6)
+	f.logMemberList(7, 0, 1, 2, 3, 4, 6, 7)
 	requireSizes(7, 8, 6)
 	f.decide(buildRemoval("org6"))
 	requireSizes(7, 7, 5)
@@ -165,4 +165,24 @@ func TestM11AmbiguousExpulsionIsRefused(t *testing.T) {
 		approve.Approval = f.getMembers().SignApproval(f.Genesis.ClusterID, encoded, f.owner.Credential)
 		f.requireResult(expected, f.signCommand(f.owner, command))
 	}
+}
+
+// The INSTALL-KEYS that promotes org8 logs the list in which it is a candidate, and org8 may still be on that list.
+func TestM11RemovalWaitsForVoterThatMissedItsOwnPromotion(t *testing.T) {
+	f := newFixtureWithTwoSpares(t)
+	f.decide(buildAddition(f.Companies[7].BuildEntry(f.now)))
+	f.logMemberList(7, 0, 1, 2, 3, 4, 5, 6)
+	f.requireApproval(wire.Code_CODE_VOTERS_LAGGING, f.owner, buildRemoval("org7"))
+	f.logMemberList(7)
+	f.decide(buildRemoval("org7"))
+}
+
+// The expelled company and two Byzantine members would confirm a checkpoint under the list of eight (C2).
+func TestM11RemovalOfExpelledMemberAmongEightWaitsForEveryVoter(t *testing.T) {
+	f := newGovernanceFixture(t, 8)
+	f.decide(buildExpulsion("org8"))
+	f.logMemberList(0, 1, 2, 3, 4, 5)
+	f.requireApproval(wire.Code_CODE_VOTERS_LAGGING, f.owner, buildRemoval("org8"))
+	f.logMemberList(6)
+	f.decide(buildRemoval("org8"))
 }

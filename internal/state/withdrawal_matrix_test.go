@@ -39,6 +39,7 @@ var withdrawalEvents = map[string]func(f *withdrawalFixture, withdraw func()){
 	"removal and return": func(f *withdrawalFixture, withdraw func()) {
 		withdraw()
 		if f.getMembers().IsVoter(f.company.Index) {
+			f.logMemberList(0, 1, 2, 3) // After a new root, the removal waits for them (M11).
 			f.decide(buildRemoval(f.company.Name))
 		}
 		f.readmitCompany(f.Companies[f.company.Index].BuildEntry(f.now))

@@ -172,7 +172,7 @@ func (n *Node) rotateKeys() {
 	isInstallable := keys.pending != nil && keys.pending.Active.Generation == generation+1 && n.isInstallable(&keys.pending.Active) &&
 		(futureKey == nil || keys.pending.Active.NotAfter.Before(futureKey.NotAfter)) // Else a slow own clock would rotate without end.
 	if isInstallable {
-		if (n.recovery.isRecovering && !n.hasVotingQuorum()) || n.mustAwaitProtocolSwitch() {
+		if (n.recovery.isRecovering && n.countReadyVoters() < n.members.GetQuorumSize()) || n.isPromotionPremature() {
 			return
 		}
 		// A repeat is useful only if the cluster has ordered something since the last one.
@@ -196,13 +196,17 @@ func (n *Node) rotateKeys() {
 	}
 }
 
-// mustAwaitProtocolSwitch reports that this replica is a candidate whose promotion would replace a voter or raise f,
-// under rules whose execution does not check that (M11).
-func (n *Node) mustAwaitProtocolSwitch() bool {
-	if !n.members.IsCandidate(n.self) || n.execution.head.Rules.Has(rules.ProtocolVersion3) {
+// isPromotionPremature reports that this replica is a candidate whose promotion would replace a voter or raise f under
+// rules whose execution does not check that (M11), or would halt the cluster: the hand-over to a larger f needs q+1
+// voters (M2). No safety depends on the voters' reports.
+func (n *Node) isPromotionPremature() bool {
+	if !n.members.IsCandidate(n.self) {
 		return false
 	}
 	raisesFaultCount := membership.ComputeFaultCount(n.members.GetSize()+1) > n.members.GetFaultCount()
+	if n.execution.head.Rules.Has(rules.ProtocolVersion3) {
+		return raisesFaultCount && n.countReadyVoters() <= n.members.GetQuorumSize()
+	}
 	return raisesFaultCount || n.members.Members[n.self].ReplacedCompany != ""
 }
 
@@ -220,10 +224,9 @@ func (n *Node) discardUnsubmittedKeys() {
 	keys.unsubmitted = nil
 }
 
-// hasVotingQuorum reports whether the others can order a recovering replica's keys without it. If not, its
+// countReadyVoters counts the others that can order a recovering replica's keys without it. With fewer than q, its
 // command could wait until the right disk is back, which lacks those keys. So at most f such commands wait (C5).
-func (n *Node) hasVotingQuorum() bool {
-	voterCount := 0
+func (n *Node) countReadyVoters() (voterCount int) {
 	for member, status := range n.core.GetCountedStatuses() {
 		// An empty directory of a restored cluster reports no recovery in epoch 0, which lists no key.
 		isReady := status.GetIsSynchronized() && !status.IsRecovering && status.Epoch >= n.getEpoch().Number
@@ -231,7 +234,7 @@ func (n *Node) hasVotingQuorum() bool {
 			voterCount++
 		}
 	}
-	return voterCount >= n.members.GetQuorumSize()
+	return voterCount
 }
 
 func (n *Node) submitInstallKeys(generation uint64) {

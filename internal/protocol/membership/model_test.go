@@ -48,6 +48,8 @@ type modelState struct {
 	// isDecided reports that a correct replica has executed the barrier, and hasChanged that a later list has committed
 	// a block.
 	isDecided, hasChanged bool
+	// hasDirectRemoval reports that the barrier's own step has removed a voter.
+	hasDirectRemoval bool
 }
 
 // modelOptions selects the target and the bounds. Each of the last six fields removes one rule, as a control.
@@ -57,6 +59,8 @@ type modelOptions struct {
 	hasFixedProposals bool
 	// promisesLargerFaultCount also reports a fork that needs more faulty members than the target tolerates.
 	promisesLargerFaultCount bool
+	// promisesDirectRemoval also reports a confirmation that needs the voter whom the barrier has removed.
+	promisesDirectRemoval bool
 
 	ignoresEarlierLists, ignoresHandOver, ignoresLocks, replacesInOneStep, exemptsExpelled, removesAtAnySize bool
 }
@@ -276,7 +280,7 @@ func (m *model) listChanges(state modelState, index int) (changes []modelState) 
 	case removedStanding:
 		add(func(changed *modelMember) { changed.standing = candidateStanding })
 	case candidateStanding:
-		promote := func(changed *modelMember) { // It has caught up, because it installs keys.
+		promote := func(changed *modelMember) { // Only the target's voters lag in this model.
 			changed.standing, changed.isExpelled, changed.hasLeft = voterStanding, false, true
 		}
 		add(promote)
@@ -344,7 +348,8 @@ func (m *model) visitSuccessors(state modelState) {
 		}
 		for _, next := range m.listChanges(state, index) {
 			if m.isChangePossible(&state, &next, current) {
-				next.hasChanged = true
+				isRemoval := member.standing == voterStanding && m.buildList(&next, false).GetSize() < current.GetSize()
+				next.hasChanged, next.hasDirectRemoval = true, state.hasDirectRemoval || isRemoval && !state.hasChanged
 				m.visit(next)
 			}
 		}
@@ -376,7 +381,11 @@ func (m *model) findViolations(state *modelState) (violations []string) {
 	if m.hasQuorum(state, modelMember.isLagging) {
 		violations = append(violations, staleQuorumViolation)
 	}
-	if corruptCount >= m.target.GetConfirmationSize() {
+	untrustedCount := state.count(modelMember.isAdversarial)
+	if state.hasDirectRemoval && !m.promisesDirectRemoval {
+		untrustedCount--
+	}
+	if max(corruptCount, untrustedCount) >= m.target.GetConfirmationSize() {
 		violations = append(violations, confirmationViolation)
 	}
 	return violations

@@ -33,7 +33,8 @@ func (l *MemberList) ComputeHandOverSize(next *MemberList) int {
 // CheckSuccessor returns an error unless next may follow l, whatever the replicas have executed: a removal keeps f and
 // the intersection of l's quorums, at most one company is a candidate, and no step both adds and removes a voter.
 func (l *MemberList) CheckSuccessor(next *MemberList) error {
-	if next.GetSize() < l.GetSize() && (next.GetFaultCount() < l.GetFaultCount() || l.lacksIntersection(next)) {
+	isWeakened := next.GetFaultCount() < l.GetFaultCount() || l.countUntrustedVoters(next) >= l.getIntersectionSize()
+	if next.GetSize() < l.GetSize() && isWeakened {
 		return fmt.Errorf("%w of %d members with f=%d", ErrExpulsionRequired, l.GetSize(), l.GetFaultCount())
 	}
 	for member, entry := range next.Members {
@@ -71,24 +72,30 @@ func (l *MemberList) RelaxesFaultBound(next *MemberList) bool {
 	return next.GetSize() < l.GetSize() || next.GetVoterFaultCount() > l.GetVoterFaultCount()
 }
 
-// CanMislead reports whether, under the fault bound of later, the earlier list l could mislead one of its voters that
-// has not left it. It suffices that one lags, because the votes that the others have sent may still arrive.
+// CanMislead reports whether, under the fault bound of later, the earlier list l could mislead a voter of later that
+// has not left it, and may be only a candidate there. It suffices that one lags, because the votes that the others have
+// sent may still arrive.
 func (l *MemberList) CanMislead(later *MemberList, hasLeft func(member int) bool) bool {
-	isLagging := func(member int) bool { return !l.IsVoterEnded(member, later) && !hasLeft(member) }
-	isWeakened := l.lacksIntersection(later) || later.GetFaultCount() > l.GetFaultCount()
-	return isWeakened && slices.ContainsFunc(l.voters, isLagging)
+	isLagging := func(member int) bool {
+		return !hasLeft(member) && (!l.IsVoter(member) || !l.IsVoterEnded(member, later))
+	}
+	isWeakened := later.GetFaultCount() > l.GetFaultCount() ||
+		l.countUntrustedVoters(later) >= min(l.getIntersectionSize(), l.GetConfirmationSize())
+	return isWeakened && slices.ContainsFunc(later.voters, isLagging)
 }
 
-// lacksIntersection reports whether two quorums of l can share only voters that later has ended, and the faulty ones
-// that it tolerates.
-func (l *MemberList) lacksIntersection(later *MemberList) bool {
-	untrustedCount := later.GetVoterFaultCount()
+// getIntersectionSize returns how many voters any two quorums share.
+func (l *MemberList) getIntersectionSize() int { return 2*l.GetQuorumSize() - l.GetVoterCount() }
+
+// countUntrustedVoters adds the voters of l that later has ended to the faulty ones that it tolerates.
+func (l *MemberList) countUntrustedVoters(later *MemberList) int {
+	count := later.GetVoterFaultCount()
 	for _, member := range l.voters {
 		if l.IsVoterEnded(member, later) {
-			untrustedCount++
+			count++
 		}
 	}
-	return untrustedCount >= 2*l.GetQuorumSize()-l.GetVoterCount()
+	return count
 }
 
 // IsVoterEnded reports whether later has removed a voter of l, or has replaced its root. Whoever has its earlier keys

@@ -66,3 +66,9 @@ func TestM11ModelForksVoterThatMissesGrowthBesideLargerFaultCount(t *testing.T) 
 	violations, _ := exploreModel(options, forkViolation)
 	require.True(t, violations[forkViolation])
 }
+
+// This is known issue 94.
+func TestM11ModelMisleadsVoterThatMissesDirectRemoval(t *testing.T) {
+	violations, _ := exploreModel(modelOptions{voterCount: 5, promisesDirectRemoval: true}, confirmationViolation)
+	require.True(t, violations[confirmationViolation])
+}

@@ -128,26 +128,3 @@ func TestWriteOfHostWithFastClockEndsWithinTwoMinutes(t *testing.T) {
 		require.Nil(t, write.recordedResult)
 	})
 }
-
-// All six voters have logged the addition before two of them stop. The hand-over to seven needs five of the six (M2).
-func TestSeventhMemberWaitsWhileItsHandOverCannotFinish(t *testing.T) {
-	t.Parallel()
-	const added = 6
-	s := startClusterWithSpares(t, 6, 1)
-	_, sendKeys := dropMessages(s, func(packet Packet) bool {
-		return packet.From == added && packet.Message.GetOwnRequest() != nil
-	})
-	s.AddMember(added)
-	require.NoError(t, s.RunFor(2*time.Second))
-	s.Kill(4)
-	s.Kill(5)
-	require.NoError(t, s.RunFor(5*time.Second))
-	sendKeys()
-	requireSavedPut(t, s, 0)
-	require.NoError(t, s.RunFor(5*time.Second))
-	write := s.startWrite(s.clients[1], s.buildTransaction(s.buildPut(0, nil)), nil, longDeadline)
-	require.NoError(t, s.RunFor(10*time.Second))
-	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
-		require.NotNil(t, write.recordedResult)
-	})
-}

@@ -98,7 +98,7 @@ var replicaGuards = []guard{
 	},
 	{
 		"c5_install_without_voting_quorum", "TestC5EmptyDirectoryAfterRestoreCompletesNoVotingQuorum", "Expected nil",
-		forceFalse(nodePackage+"/rotation.go", "!n.hasVotingQuorum()"),
+		forceFalse(nodePackage+"/rotation.go", "n.countReadyVoters() < n.members.GetQuorumSize()"),
 	},
 	{
 		"c5_earlier_epoch_counts_as_voter", "TestC5EmptyDirectoryAfterRestoreCompletesNoVotingQuorum", "Expected nil",
@@ -106,7 +106,7 @@ var replicaGuards = []guard{
 	},
 	{
 		"m11_promotion_before_switch", "TestM11CandidateRaisesNoFaultCountBeforeSwitchOfRules", "M11 violated",
-		forceFalse(nodePackage+"/rotation.go", "n.mustAwaitProtocolSwitch()"),
+		forceFalse(nodePackage+"/rotation.go", "n.isPromotionPremature()"),
 	},
 	{
 		"m5_unneeded_pair_kept", "TestKeysOfAbandonedRecoveryAreErased", "should have",
