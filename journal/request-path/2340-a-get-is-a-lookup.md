@@ -38,7 +38,7 @@ A uniform choice of keys took 8.3 µs before and 7.4 near the end, in single run
 ## Wrong guesses
 
 - **That locks, allocations and repeated decoding were the cost.** Removing them gained 5%. The profile after that was cache misses in about ten dependent steps: the session, its identity, the digest, the scope's entry, its record, and four steps of a Go map of principals.
-- **That a prefetch may simply read.** The existing one loaded bytes of the overlay, which is safe only for execution. A test of concurrent readers under the race detector found that. `base/cpucache` first issued the instruction, which reads no value and does not wait. That needed assembly, so it now loads in Go, and only memory that no other goroutine writes.
+- **That a prefetch may simply read.** The existing one loaded bytes of the overlay, which is safe only for execution. A test of concurrent readers under the race detector found that. `base/cpucache` first issued the instruction, which reads no value and does not wait. That needed assembly, so it now reads one byte per line in Go, hidden from the race detector, and discards it.
 - **A decision cached per session and namespace** was the plan, and was not built. There are 10,000,000 such pairs, and in this workload each is read once in 100 s. An entry would be a cache miss that replaces two, and each grant would have to find its entries.
 
 ## Why the caches cannot be stale
