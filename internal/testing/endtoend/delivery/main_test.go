@@ -54,6 +54,7 @@ func TestCommands(t *testing.T) {
 			"GrantSharesTransactions":       f.testGrantSharesTransactions,
 			"ImportOverTLS":                 f.testImportVerifiesVaultCertificate,
 			"GrantShiftsLongHistory":        f.testGrantShiftsLongHistory,
+			"GrantKeepsNativeNumbers":       f.testGrantKeepsNativeNumbers,
 			"GranteeCannotForgeImport":      f.testGranteeCannotForgeImport,
 			"VaultVersion1Import":           f.testVaultVersion1Import,
 			"ListShowsPathsToGrants":        f.testListShowsPathsToGrants,

@@ -108,6 +108,17 @@ func (f *fixture) testGrantShiftsLongHistory(t *testing.T) {
 	require.Equal(t, expected, mapVaultNumbers(t, f.OpenSession(1), prefix+"key"))
 }
 
+func (f *fixture) testGrantKeepsNativeNumbers(t *testing.T) {
+	const prefix, key = "org1/default/numbers-native/", "org1/default/numbers-native/key"
+	vault, importVault := f.startVault(t, prefix)
+	vault.storeKey("key", "", `{"value":"1"}`)
+	importVault(0)
+	version := f.getMetadata(t, key).CurrentVersion
+	f.requireStatus(t, 0, "namespace", "grant", prefix, "org2")
+	_, err := f.session.GetVersion(endtoend.NewContext(t), key, version)
+	knownbugtest.ExpectFailure(t, `not found`, func(t require.TestingT) { require.NoError(t, err) })
+}
+
 // testGranteeCannotForgeImport marks versions from before a grant as imported, so that the next grant would share them.
 func (f *fixture) testGranteeCannotForgeImport(t *testing.T) {
 	const prefix, key = "org1/default/numbers-forged/", "org1/default/numbers-forged/key"
