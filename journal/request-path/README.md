@@ -64,3 +64,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2450-a-member-in-loops](2450-a-member-in-loops.md) | A member that answers rows in loops |
 | [2451-silent-gateways-and-single-calls](2451-silent-gateways-and-single-calls.md) | A host with only single calls never left silent gateways |
 | [2531-copies-starved-failed-operations](2531-copies-starved-failed-operations.md) | A distant host never repeated its failed operations under load |
+| [2532-held-reads-filled-the-window](2532-held-reads-filled-the-window.md) | Reads that wait for a block delayed the requests of other companies |

@@ -33,7 +33,7 @@ const (
 // admission sheds load once, before the fan-out, so that no member works on a request that another has dropped (F3).
 // Each class has its own windows and queue.
 type admission struct {
-	queues [exchange.ClassCount]classQueue
+	queues [classCount]classQueue
 	// flows holds those below the classes that are not empty.
 	flows map[flowKey]*flow
 	// anonymousBytes is the part of retainedBytes that hosts without an account hold.

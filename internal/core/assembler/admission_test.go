@@ -150,6 +150,25 @@ func TestFloodingHostGetsOnlyWhatTheOthersLeave(t *testing.T) {
 	f.checkIdle()
 }
 
+func TestReadsThatWaitForABlockFillNoWindowOfOtherRequests(t *testing.T) {
+	for class := range wire.RequestClass_REQUEST_CLASS_BULK {
+		n := newWarmNetwork(t)
+		for _, member := range n.members {
+			member.changeAnswer = func(row *wire.RequestRow, _ *wire.AnswerRow) bool {
+				return len(row.Content) < wire.MaxFrameLength
+			}
+		}
+		attacker := n.addHost()
+		for range 10 {
+			content := &wire.RequestContent{Class: class, Reads: make([]byte, wire.MaxFrameLength), MinSequence: 1000}
+			attacker.send(content, &wire.HostRequest{})
+		}
+		sent := n.addHost().send(&wire.RequestContent{Class: class, Reads: make([]byte, 1)}, &wire.HostRequest{})
+		n.runFor(time.Second)
+		sent.checkResult(t, "value 0", 50*ms)
+	}
+}
+
 func TestRevocationPassesAFullWindowOfReads(t *testing.T) {
 	n := newWarmNetwork(t)
 	for _, member := range n.members {

@@ -15,7 +15,7 @@ type link struct {
 	gateway *Gateway
 	member  int
 	outbox  exchange.Outbox
-	windows [exchange.ClassCount]window
+	windows [classCount]window
 	health  health
 	// epochs holds the latest records, newest first. It has room for those that have overtaken a bulk row.
 	epochs [2 * wire.RetainedEpochCount]*epochRecord

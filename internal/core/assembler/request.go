@@ -132,7 +132,10 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	r.content, r.credentials = append(r.content[:0], header.Content...), append(r.credentials[:0], header.Credentials...)
 	r.named, r.avoided = quorum.MemberSet(header.Members), quorum.MemberSet(header.AvoidedMembers)
 	r.quorumSize, r.wantsAllResults, r.isAnonymous = int(header.QuorumSize), header.AsksForAllResults, h.account == 0
-	r.isPlain = r.class == wire.RequestClass_REQUEST_CLASS_READ && readCount > 0 && content.MinSequence == 0
+	if content.MinSequence != 0 && r.class != wire.RequestClass_REQUEST_CLASS_BULK {
+		r.class = classWaiting
+	}
+	r.isPlain = r.class == wire.RequestClass_REQUEST_CLASS_READ && readCount > 0
 	r.isSkippable = readCount > 0 && len(content.Control) == 0
 	r.noticeBytes = noticeBytesPerRequest + noticeBytesPerControlByte*len(content.Control)
 	r.cost = max(1, readCount) + len(r.content)/bytesPerCost

@@ -25,8 +25,16 @@ const (
 	maxTransitTime = time.Second
 )
 
+const (
+	// classWaiting replaces the class of a small request with a minimum sequence. A member may hold such rows for a second
+	// at no cost to their host, so they must fill no window that other requests need.
+	classWaiting = wire.RequestClass(exchange.ClassCount)
+	classCount   = exchange.ClassCount + 1
+)
+
 // targetDelays is the queueing delay at a member that an overload settles at, by class.
-var targetDelays = [exchange.ClassCount]time.Duration{
+var targetDelays = [classCount]time.Duration{
+	classWaiting:                               10 * time.Millisecond,
 	wire.RequestClass_REQUEST_CLASS_READ:       10 * time.Millisecond,
 	wire.RequestClass_REQUEST_CLASS_REVOCATION: 50 * time.Millisecond,
 	wire.RequestClass_REQUEST_CLASS_WRITE:      30 * time.Millisecond,
