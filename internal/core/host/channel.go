@@ -106,6 +106,8 @@ type channelSet struct {
 	lastHandshakeNumber uint32
 	// roundTime is that of the last handshakes or repairs for a quorum.
 	roundTime time.Time
+	// inquiryTime, unless it is zero, is when a host without a quorum of channels next asks for later member lists.
+	inquiryTime time.Time
 	// isQuorumLate is set while a batch may be waiting for a member that needs a repair.
 	isQuorumLate bool
 }
@@ -138,6 +140,7 @@ func (h *Host) maintainChannels() {
 			h.startHandshake(current, member)
 		}
 	}
+	h.askForMemberLists()
 	defective := (h.voters&^set.open | set.awaitingRepair) & set.attempted
 	if defective == 0 {
 		return
@@ -153,6 +156,34 @@ func (h *Host) maintainChannels() {
 			}
 		}
 	}
+}
+
+// askForMemberLists proves a waiting session to the members that a host reaches, if they are no quorum. Its list may be
+// outdated, and a member states later ones only on a channel that has a session (R7).
+func (h *Host) askForMemberLists() {
+	set := &h.channels
+	strangers := set.open &^ set.authenticated
+	if h.hasQuorum(set.open) || strangers == 0 {
+		set.inquiryTime = time.Time{}
+		return
+	}
+	if set.inquiryTime.IsZero() {
+		set.inquiryTime = h.now.Add(handshakeTimeout)
+	}
+	if !h.isDue(set.inquiryTime) {
+		return
+	}
+	set.inquiryTime = h.now.Add(handshakeTimeout)
+	h.scheduleDeadline(set.inquiryTime)
+	job := &controlJob{isRepair: true}
+	for _, current := range h.lanes {
+		if !current.queue.IsEmpty() {
+			if next, _ := current.queue.Peek(); !slices.Contains(job.sessions, next.session) {
+				job.sessions = append(job.sessions, next.session)
+			}
+		}
+	}
+	h.sendControlRequest(job, strangers)
 }
 
 // hasOnlySingleCalls reports that the host needs no quorum, so that each call sees to its own channel.

@@ -44,6 +44,14 @@ func TestF4MemberThatWasDownAtTheStartIsRepairedAtAPace(t *testing.T) {
 	require.Equal(t, 1, f.members[3].handshakeCount)
 }
 
+func TestR7HostWithoutQuorumOfChannelsProvesItsSessionOnce(t *testing.T) {
+	f := newColdFixture(t, localRoundTrips)
+	f.stopMembers(0, 1, 2)
+	f.startGet(f.session)
+	f.runFor(4 * time.Second)
+	require.Equal(t, 1, f.countRequests(hasProofs), "the members can state no later list")
+}
+
 func TestF1NewHostPassesGatewaysThatAnswerNoDial(t *testing.T) {
 	f := newColdFixture(t, localRoundTrips)
 	for _, g := range f.gateways[:3] {
