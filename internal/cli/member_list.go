@@ -165,6 +165,10 @@ func approveExclusion(ctx context.Context, session *client.Session, call *invoca
 	if member.Standing == client.StandingRemoved && (isExpulsion || !member.IsExpelled) {
 		record := proposalRecord{ID: change.GetID(), Description: change.String()}
 		record.IsDecided = true
+		if member.IsExpelled {
+			return call.printResult(record, "%s is already removed from the voters. It counts as a faulty member until the "+
+				"removal is finished: see `heptad member list`", company)
+		}
 		return call.printResult(record, "%s is already removed", company)
 	}
 	return approveChange(ctx, session, call, change)

@@ -45,5 +45,6 @@ func DescribeUnconfirmedList(known *membership.MemberList, member int, stated *m
 		return ""
 	}
 	return fmt.Sprintf("%s states member list version %d, but fewer than %d members of the trusted version %d "+
-		"confirm it: obtain a current trust file", known.Members[member].Name, stated.Version, known.GetConfirmationSize(), known.Version)
+		"confirm it: obtain a current trust file",
+		known.Members[member].Name, stated.Version, known.GetConfirmationSize(), known.Version)
 }
