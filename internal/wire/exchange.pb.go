@@ -978,6 +978,7 @@ type HostRequest struct {
 	// The gateway sends a decision as soon as quorum_size members agree, but goes on to send every member's first
 	// statement as a decision of that member alone, with its result. It serves checks of the members.
 	AsksForAllResults bool `protobuf:"varint,7,opt,name=asks_for_all_results,json=asksForAllResults,proto3" json:"asks_for_all_results,omitempty"`
+	IsRepetition      bool `protobuf:"varint,8,opt,name=is_repetition,json=isRepetition,proto3" json:"is_repetition,omitempty"` // The host has sent these reads before, so first copies may precede them (F3).
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1057,6 +1058,13 @@ func (x *HostRequest) GetEpochDigest() []byte {
 func (x *HostRequest) GetAsksForAllResults() bool {
 	if x != nil {
 		return x.AsksForAllResults
+	}
+	return false
+}
+
+func (x *HostRequest) GetIsRepetition() bool {
+	if x != nil {
+		return x.IsRepetition
 	}
 	return false
 }
@@ -1757,7 +1765,7 @@ const file_heptad_v1_exchange_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\v2\x12.heptad.v1.RefusalR\arefusal\"'\n" +
 	"\n" +
 	"MemberLoad\x12\x19\n" +
-	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"\x81\x02\n" +
+	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"\xa6\x02\n" +
 	"\vHostRequest\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\x04R\amembers\x12 \n" +
@@ -1766,7 +1774,8 @@ const file_heptad_v1_exchange_proto_rawDesc = "" +
 	"quorumSize\x12'\n" +
 	"\x0favoided_members\x18\x05 \x01(\x04R\x0eavoidedMembers\x12!\n" +
 	"\fepoch_digest\x18\x06 \x01(\fR\vepochDigest\x12/\n" +
-	"\x14asks_for_all_results\x18\a \x01(\bR\x11asksForAllResults\"\xfe\x01\n" +
+	"\x14asks_for_all_results\x18\a \x01(\bR\x11asksForAllResults\x12#\n" +
+	"\ris_repetition\x18\b \x01(\bR\fisRepetition\"\xfe\x01\n" +
 	"\bDecision\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12!\n" +

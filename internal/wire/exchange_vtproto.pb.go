@@ -330,6 +330,7 @@ func (m *HostRequest) CloneVT() *HostRequest {
 	r.QuorumSize = m.QuorumSize
 	r.AvoidedMembers = m.AvoidedMembers
 	r.AsksForAllResults = m.AsksForAllResults
+	r.IsRepetition = m.IsRepetition
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1051,6 +1052,9 @@ func (this *HostRequest) EqualVT(that *HostRequest) bool {
 		return false
 	}
 	if this.AsksForAllResults != that.AsksForAllResults {
+		return false
+	}
+	if this.IsRepetition != that.IsRepetition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2103,6 +2107,16 @@ func (m *HostRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRepetition {
+		i--
+		if m.IsRepetition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.AsksForAllResults {
 		i--
 		if m.AsksForAllResults {
@@ -3005,6 +3019,9 @@ func (m *HostRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AsksForAllResults {
+		n += 2
+	}
+	if m.IsRepetition {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5494,6 +5511,26 @@ func (m *HostRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AsksForAllResults = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepetition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepetition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9137,6 +9174,26 @@ func (m *HostRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AsksForAllResults = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRepetition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRepetition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,3 +38,4 @@ Admission, fairness and isolation between companies. [The main index](../README.
 | [1720-repetitions-behind-a-late-echo](1720-repetitions-behind-a-late-echo.md) | Reads, pings and probes kept busy servers overloaded |
 | [1721-hopeless-backlog](1721-hopeless-backlog.md) | A host sent reads that could not meet their deadline |
 | [1730-start-of-a-surge](1730-start-of-a-surge.md) | Open: reads are late in the first seconds of a surge |
+| [2501-spare-capacity](2501-spare-capacity.md) | Repetitions and bulk requests get only the spare capacity |

@@ -33,11 +33,25 @@ const (
 // admission sheds load once, before the fan-out, so that no member works on a request that another has dropped (F3).
 // Each class has its own windows and queue.
 type admission struct {
-	queues [classCount]classQueue
+	queues [queueCount]classQueue
+	spare  spareCapacity
 	// flows holds those below the classes that are not empty.
 	flows map[flowKey]*flow
 	// anonymousBytes is the part of retainedBytes that hosts without an account hold.
 	retainedBytes, anonymousBytes int
+}
+
+// queueIndex is a class, or repeatedReads.
+type queueIndex int
+
+const (
+	repeatedReads = queueIndex(classCount)
+	queueCount    = classCount + 1
+)
+
+// isLimited reports a queue that gets only the spareCapacity.
+func (i queueIndex) isLimited() bool {
+	return i == repeatedReads || i == queueIndex(wire.RequestClass_REQUEST_CLASS_BULK)
 }
 
 type classQueue struct {
@@ -48,7 +62,7 @@ type classQueue struct {
 
 // flowKey names a company's flow, with an account that account's, and with a route also that host's.
 type flowKey struct {
-	class      wire.RequestClass
+	queue      queueIndex
 	company    int
 	hasAccount bool
 	account    exchange.Account
@@ -89,15 +103,15 @@ func (r *request) chargeBytes(byteCount int) {
 // admit sends a new request, or queues it.
 func (r *request) admit() {
 	g := r.gateway
-	queue := &g.admission.queues[r.class]
+	queue := &g.admission.queues[r.queue]
 	if queue.root.IsEmpty() {
-		if g.hasRoom(r.class) {
+		if r.hasRoom() {
 			r.start()
 			return
 		}
 		queue.busyTime = g.now
 	}
-	key := flowKey{class: r.class, company: r.host.account.GetCompany()}
+	key := flowKey{queue: r.queue, company: r.host.account.GetCompany()}
 	r.flow = g.findOrAddFlow(key, nil)
 	key.hasAccount, key.account = true, r.host.account
 	r.flow = g.findOrAddFlow(key, r.flow)
@@ -119,7 +133,7 @@ func (g *Gateway) findOrAddFlow(key flowKey, parent *flow) *flow {
 		share.Quantum *= ownCompanyWeight
 		fallthrough
 	default:
-		added.Attach(&g.admission.queues[key.class].root, share)
+		added.Attach(&g.admission.queues[key.queue].root, share)
 	}
 	g.admission.flows[key] = added
 	return added
@@ -136,34 +150,54 @@ func (r *request) leaveQueue() {
 // waitForRoom refuses a queued request whose time is over, and otherwise wakes it then.
 func (r *request) waitForRoom() {
 	g := r.gateway
-	overloadTime := g.admission.queues[r.class].busyTime + maxBurstWait
+	overloadTime := g.admission.queues[r.queue].busyTime + maxBurstWait
 	refusalTime := max(overloadTime, r.arrivalTime+overloadWaitFactor*targetDelays[r.class])
 	if g.now < refusalTime && !r.host.isClosed() {
 		g.requests.wakeAt(r, refusalTime)
 		return
 	}
+	if !r.queue.isLimited() {
+		for member := range g.statistics.LinkedMembers.All() {
+			g.links[member].windows[r.class].recordRefusal(g.now)
+		}
+	}
 	r.leaveQueue()
 	r.fail(wire.EndReason_END_REASON_OVERLOADED)
 }
 
-func (g *Gateway) admitQueuedRequests() {
-	for class := range g.admission.queues {
-		for root := &g.admission.queues[class].root; !root.IsEmpty() && g.hasRoom(wire.RequestClass(class)); {
+// admitQueuedRequests returns when a request that waits for spare capacity may start, or never.
+func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
+	wakeTime = never
+	for index := range g.admission.queues {
+		for root := &g.admission.queues[index].root; !root.IsEmpty(); {
 			r, _ := root.Peek()
+			if !r.hasRoom() {
+				if spare := &g.admission.spare; r.queue.isLimited() && spare.credit < 0 {
+					wakeTime = g.now + time.Millisecond + time.Duration(-spare.credit/spare.rate*float64(time.Second))
+				}
+				break
+			}
 			r.flow.Charge(int64(r.cost))
 			r.leaveQueue()
 			r.start()
 		}
 	}
+	return wakeTime
 }
 
-// hasRoom reports whether q creditors have room, or all if there are fewer. It does not look at whom a request names,
-// so that none for a slow member can block its class.
-func (g *Gateway) hasRoom(class wire.RequestClass) bool {
+// hasRoom does not look at whom the request names, so that none for a slow member can block its class.
+func (r *request) hasRoom() bool {
+	g := r.gateway
+	return (!r.queue.isLimited() || g.hasSpareCapacity()) &&
+		g.hasQuorumOfCreditors(func(l *link) bool { return l.windows[r.class].hasRoom() && !l.isBacklogged(r.class) })
+}
+
+// hasQuorumOfCreditors reports whether isMatch holds for q creditors, or for all if there are fewer.
+func (g *Gateway) hasQuorumOfCreditors(isMatch func(*link) bool) bool {
 	creditors := g.getRanking().creditors
 	neededCount := min(g.config.GetMembers().GetQuorumSize(), creditors.GetCount())
 	for member := range creditors.All() {
-		if l := g.links[member]; l.windows[class].hasRoom() && !l.isBacklogged(class) {
+		if isMatch(g.links[member]) {
 			neededCount--
 		}
 	}

@@ -99,7 +99,7 @@ type scratch struct {
 func New(config Config, now time.Time) *Gateway {
 	g := &Gateway{config: config, origin: now, hosts: map[uint32]*Host{}}
 	g.requests.nextWakeTime = never
-	g.admission.flows = map[flowKey]*flow{}
+	g.admission.flows, g.admission.spare.rate = map[flowKey]*flow{}, maxSpareRate
 	return g
 }
 
@@ -131,11 +131,11 @@ func (g *Gateway) FinishTurn(now time.Time) (deadline time.Time) {
 		r.advance()
 	}
 	g.changedRequests = g.changedRequests[:0]
-	g.admitQueuedRequests()
+	admissionTime := g.admitQueuedRequests()
 	for member := range g.statistics.LinkedMembers.All() {
 		g.links[member].outbox.Flush()
 	}
-	if wakeTime := min(g.flushHosts(), g.requests.getScanTime()); wakeTime != never {
+	if wakeTime := min(g.flushHosts(), g.requests.getScanTime(), admissionTime); wakeTime != never {
 		return now.Add(max(0, wakeTime-g.now))
 	}
 	return time.Time{}

@@ -55,6 +55,7 @@ type request struct {
 	// These come from the host.
 	kind                 requestKind
 	class                wire.RequestClass
+	queue                queueIndex
 	number               uint64
 	digest, epochDigest  wire.Digest
 	content, credentials []byte
@@ -134,6 +135,9 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	r.quorumSize, r.wantsAllResults, r.isAnonymous = int(header.QuorumSize), header.AsksForAllResults, h.account == 0
 	if content.MinSequence != 0 && r.class != wire.RequestClass_REQUEST_CLASS_BULK {
 		r.class = classWaiting
+	}
+	if r.queue = queueIndex(r.class); header.IsRepetition && r.class == wire.RequestClass_REQUEST_CLASS_READ {
+		r.queue = repeatedReads
 	}
 	r.isPlain = r.class == wire.RequestClass_REQUEST_CLASS_READ && readCount > 0
 	r.isSkippable = readCount > 0 && len(content.Control) == 0

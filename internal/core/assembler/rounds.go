@@ -37,6 +37,7 @@ func (r *rounds) getUnanswered() quorum.MemberSet { return r.asked &^ r.answered
 func (r *request) start() {
 	g := r.gateway
 	ranking := g.getRanking()
+	g.admission.spare.recordStart(r)
 	r.state, r.startTime, r.endTime = open, g.now, g.now+readLifetime
 	if r.kind == writeRequest || r.class == wire.RequestClass_REQUEST_CLASS_BULK {
 		r.endTime = g.now + writeLifetime

@@ -49,13 +49,17 @@ type window struct {
 	targetDelay time.Duration
 	size        float64
 	openCost    int
-	// calmTime is calmPeriod after the last congested interval.
+	// calmTime is calmPeriod after the last congested interval, or a refusal since.
 	calmTime instant
+	// saturationEndTime is in the future while the last interval shows a saturation.
+	saturationEndTime instant
 
 	// These describe the answers of the current interval.
 	startTime    instant
 	answeredCost int
-	minDelay     time.Duration
+	// promptCost is the part of answeredCost that has waited for less than minSaturatedDelay.
+	promptCost int
+	minDelay   time.Duration
 	// transitSum adds each answer's cost times its seconds outside the member's queue.
 	transitSum float64
 }
@@ -73,6 +77,9 @@ func (w *window) isExceeded() bool { return float64(w.openCost) >= 1.5*w.size }
 func (w *window) recordAnswer(now instant, cost int, latency, queueDelay time.Duration) {
 	w.openCost -= cost
 	w.answeredCost += cost
+	if queueDelay < minSaturatedDelay {
+		w.promptCost += cost
+	}
 	w.minDelay = min(w.minDelay, queueDelay)
 	w.transitSum += float64(cost) * min(max(0, latency-queueDelay), maxTransitTime).Seconds()
 	w.finishInterval(now)
@@ -84,10 +91,20 @@ func (w *window) recordRejection(now instant, cost int) {
 	w.finishInterval(now)
 }
 
+// recordRefusal takes a request that has found no room. While the window keeps a queue short, that is no calm.
+func (w *window) recordRefusal(now instant) {
+	if now < w.calmTime {
+		w.calmTime = now + calmPeriod
+	}
+}
+
 func (w *window) finishInterval(now instant) {
 	if now-w.startTime >= windowInterval {
+		if w.saturationEndTime = 0; 2*w.promptCost <= w.answeredCost {
+			w.saturationEndTime = now + 2*windowInterval
+		}
 		w.resize(now)
-		w.startTime, w.answeredCost, w.minDelay, w.transitSum = now, 0, never, 0
+		w.startTime, w.answeredCost, w.promptCost, w.minDelay, w.transitSum = now, 0, 0, never, 0
 	}
 }
 

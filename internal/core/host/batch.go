@@ -67,6 +67,8 @@ type batch struct {
 	subscriptionVersion uint64
 
 	isInWindow, isRepetition, isBacklog, isDelayed bool
+	// lacksCopyBudget is set while only the budget keeps it from a copy.
+	lacksCopyBudget bool
 	// hasProgress is set once a quorum has decided one of the operations.
 	hasProgress bool
 }
@@ -203,7 +205,7 @@ func (h *Host) advanceSentBatch(b *batch) {
 	case b.original.isPrelude && h.hasQuorum(h.channels.authenticated&b.original.members):
 		h.sendOriginal(b)
 		return
-	case b.control == nil && h.isDue(b.expiryTime) && !b.race.isUndecided:
+	case b.control == nil && h.isDue(b.expiryTime) && !b.race.isUndecided && !h.awaitsCopy(b):
 		h.expireBatch(b)
 		return
 	}
@@ -214,11 +216,17 @@ func (h *Host) advanceSentBatch(b *batch) {
 	h.channels.isQuorumLate = h.channels.isQuorumLate || b.state == batchOverdue || b.original.needsResend
 	h.resendIfUseful(b)
 	if b.state == batchOverdue {
-		h.sendCopyIfDue(b)
-		if b.original.isEnded && !b.spare.isPending() && b.control == nil {
+		b.lacksCopyBudget = h.sendCopyIfDue(b)
+		if b.original.isEnded && !b.spare.isPending() && b.control == nil && !h.awaitsCopy(b) {
 			h.failBatch(b)
 		}
 	}
+}
+
+// awaitsCopy reports a repetition that stays open for the budget's next grants. A gateway that ends every request could
+// otherwise have them all spent on further repetitions through itself (F1).
+func (h *Host) awaitsCopy(b *batch) bool {
+	return b.isRepetition && b.lacksCopyBudget && !h.isDue(b.deadline.Add(3*floorInterval))
 }
 
 // resendIfUseful replaces an original that has failed for a cause that the host may have removed. The timers continue,

@@ -12,7 +12,8 @@ const (
 	firstCopiesPerRepetition = 10
 	repetitionCost           = 4 * time.Second
 	// Without budget, each purpose gets one repetition per floorInterval. That is outageFloorInterval while the host has
-	// had no decision for a floorInterval, because its repetitions then compete with no service (P4).
+	// had no decision for a floorInterval, or for maxExcusedDuration in an overload, because its repetitions then compete
+	// with no service (P4).
 	floorInterval       = time.Second
 	outageFloorInterval = 250 * time.Millisecond
 )
@@ -44,6 +45,8 @@ type budget struct {
 	// hasPaidCopy is set if the last grant went to the copy of a first batch. The next then belongs to failed operations,
 	// if any wait, because a distant host always has another copy to send (P4).
 	hasPaidCopy [purposeCount]bool
+	// refusalTime is when a gateway last reported an overload.
+	refusalTime time.Time
 }
 
 func (b *budget) recordFirstCopy() { b.bucket.RefundCost(repetitionCost / firstCopiesPerRepetition) }
@@ -54,7 +57,8 @@ func (b *budget) refundRepetition() { b.bucket.RefundCost(repetitionCost) }
 // takeRepetition charges the budget, or else schedules the time at which it can.
 func (h *Host) takeRepetition(use purpose, level priority) bool {
 	b, interval := &h.budget, floorInterval
-	if h.now.Sub(h.decisionTime) > floorInterval {
+	isRefused, silence := h.now.Sub(b.refusalTime) < floorInterval, h.now.Sub(h.decisionTime)
+	if silence > maxExcusedDuration || (silence > floorInterval && !isRefused) {
 		interval = outageFloorInterval
 	}
 	debt, maxDebt := b.bucket.GetDebt(h.now), time.Duration(level)*repetitionCost

@@ -147,7 +147,7 @@ func (h *Host) encodeCalls(e *encoder, b *batch, r *request) {
 // attachWatchCheck adds a waiting check to the first request of a batch of gets, and returns the check's batch or nil.
 func (h *Host) attachWatchCheck(e *encoder, b *batch, r *request) *batch {
 	isFirstGet := b.lane.kind == gets && b.state == batchUnsent && r == &b.original && b.probe == nil && !r.isPrelude
-	if !isFirstGet || h.lanes[calls].batchCount == 0 || h.hasUnsentChanges() {
+	if !isFirstGet || b.isRepetition || h.lanes[calls].batchCount == 0 || h.hasUnsentChanges() {
 		return nil
 	}
 	for _, check := range h.batches {

@@ -21,8 +21,9 @@ const (
 	handshakeTimeout = 750 * time.Millisecond
 	// minHandshakeInterval separates the rounds of handshakes that a quorum needs.
 	minHandshakeInterval = 20 * time.Millisecond
-	// A member that no quorum needs is repaired at a random time within repairPeriod (F4).
-	repairPeriod = 30 * time.Second
+	// A member that no quorum needs is repaired at a random time within repairPeriod. With the 5 s until an idle host's
+	// next check of its watches, that is within 30 s of the member's return (F4).
+	repairPeriod = 24 * time.Second
 	// cachedChainCount covers a member's channel key and signing key, before and after a rotation.
 	cachedChainCount = 4
 )

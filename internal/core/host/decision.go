@@ -81,7 +81,12 @@ func (h *Host) handleRequestEnd(connection *Connection, end *wire.RequestEnd) {
 	}
 	for _, b := range h.batches {
 		if r := b.findRequest(end.Number); r != nil && r.connection == connection && !r.isEnded {
-			r.isEnded, r.endReason = true, end.Reason
+			if r.isEnded, r.endReason = true, end.Reason; r.isRefused() {
+				h.budget.refusalTime = h.now
+			}
+			if r.isRefused() && !b.isRepetition {
+				connection.firstCopyRefusalTime = h.now
+			}
 			r.needsResend = r.needsResend || end.Reason == wire.EndReason_END_REASON_NO_QUORUM
 			h.applyReadRefusals(b, r, false)
 		}

@@ -124,6 +124,8 @@ type Connection struct {
 	hasFailed, wasSampled bool
 	// isAnnounced is set once a request has asked a quorum of members that have a session.
 	isAnnounced bool
+	// firstCopyRefusalTime is when it last refused a batch that was no repetition.
+	firstCopyRefusalTime time.Time
 	// excuseTime, unless it is zero, is when it was first excused since its last decision.
 	excuseTime time.Time
 	// progressTime is when a part of a long message last arrived.

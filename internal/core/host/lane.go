@@ -79,6 +79,8 @@ type lane struct {
 	isDraining bool
 	// copied is the batch whose copy is being judged, or nil. One copy decides for all.
 	copied *batch
+	// refusedCopyCount covers the time since decisionTime.
+	refusedCopyCount int
 
 	// sendTime is that of the last batch, and decisionTime that of the last verified quorum.
 	sendTime, decisionTime time.Time

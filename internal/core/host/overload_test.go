@@ -45,7 +45,11 @@ func TestF2OverloadCausesFewMessagesAndEndsWithItsCause(t *testing.T) {
 			require.True(t, get.isDone)
 		}
 		require.Positive(t, f.countRequests(func(sent sentRequest) bool {
-			return sent.content.Class == wire.RequestClass_REQUEST_CLASS_BULK
+			return sent.content.Class == wire.RequestClass_REQUEST_CLASS_BULK || sent.IsRepetition
+		}), "the backlog must not compete with new reads")
+		require.Zero(t, f.countRequests(func(sent sentRequest) bool {
+			readCount, _ := exchange.CountReads(sent.content.Reads)
+			return readCount > 1 && !sent.IsRepetition
 		}), "the backlog must not compete with new reads")
 		f.requireSuccess(gets...)
 		f.requireNoGatewayChange()

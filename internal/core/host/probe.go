@@ -90,7 +90,7 @@ func (h *Host) advanceProbe(b *batch) bool {
 	}
 	h.compareProbeStatements(tally)
 	h.completeOperation(&tally.probe.Operation, nil)
-	h.endBatch(b)
+	h.advanceBatch(b) // It stays until its copy is judged.
 	return true
 }
 

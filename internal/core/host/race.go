@@ -18,10 +18,18 @@ const (
 	requiredLeadCount = 3
 	// A member that reports less than minOverloadDelay does not explain a gateway's refusal.
 	minOverloadDelay = 3 * time.Millisecond
-	// maxRefusalDelay covers the time for which a gateway queues a request, and then its refusal.
-	maxRefusalDelay = 250 * time.Millisecond
-	// Nothing excuses a gateway that has delivered no decision for maxExcusedDuration.
-	maxExcusedDuration = 2 * time.Second
+	// maxRefusalDelay covers the time for which a gateway queues a request. maxOverloadRefusalDelay also covers the time
+	// for which it holds the refusal, and applies after a recent one.
+	maxRefusalDelay         = 250 * time.Millisecond
+	maxOverloadRefusalDelay = 450 * time.Millisecond
+	// Nothing excuses a gateway that has delivered no decision for maxExcusedDuration, or maxRefusingDuration if it
+	// refuses. In an overload, some hosts of a large fleet get only refusals for 2 s.
+	maxExcusedDuration  = 2 * time.Second
+	maxRefusingDuration = 8 * time.Second
+	// Members report a delay for at least loadReportPeriod after it has ended.
+	loadReportPeriod = time.Second
+	// The decisions of other lanes excuse a standby until it has refused maxRefusedCopyCount copies of a lane without any.
+	maxRefusedCopyCount = 4
 )
 
 // race compares a batch's copy with its original (F1).
@@ -40,28 +48,30 @@ type race struct {
 }
 
 // sendCopyIfDue takes an overdue batch. It gets one copy for each standby.
-func (h *Host) sendCopyIfDue(b *batch) {
+func (h *Host) sendCopyIfDue(b *batch) (lacksBudget bool) {
 	standby := h.gateways.standby
 	if b.original.connection == standby { // The host has returned to another gateway since.
 		h.sendOriginal(b)
-		return
+		return false
 	}
 	h.gateways.isStandbyNeeded, h.gateways.isCallOverdue = true, h.gateways.isCallOverdue || b.isSingleCall()
 	if !standby.isConnected() || b.spare.connection == standby || (b.lane.copied != nil && b.control == nil) {
-		return
+		return false
 	}
 	use, level := b.lane.getPurpose(), failoverPriority
 	isWaiting := func(other *lane) bool { return other.getPurpose() == use && other.awaitsRepetition() }
 	if h.budget.hasPaidCopy[use] && slices.ContainsFunc(h.lanes, isWaiting) {
-		return
+		return true
 	}
 	if b.isRepetition && b.lane.kind != commands {
 		level = repairPriority
 	}
-	if h.takeRepetition(use, level) {
-		h.budget.hasPaidCopy[use] = !b.isRepetition
-		h.sendCopy(b, false)
+	if !h.takeRepetition(use, level) {
+		return true
 	}
+	h.budget.hasPaidCopy[use] = !b.isRepetition
+	h.sendCopy(b, false)
+	return false
 }
 
 // sendSampleIfDue takes a new batch. A sample exposes a gateway that answers just in time, and a standby that is lost.
@@ -139,7 +149,11 @@ func (h *Host) judgeRace(b *batch) {
 		return
 	}
 	// A gateway may hold back a refusal, which matters if the members are busy.
-	if !b.original.isEnded && !h.hasCorrectMajority(b.race.idleMembers) && !h.isDue(b.startTime.Add(maxRefusalDelay)) {
+	refusalTime := b.startTime.Add(maxRefusalDelay)
+	if h.hasRecentRefusal() {
+		refusalTime = b.startTime.Add(maxOverloadRefusalDelay)
+	}
+	if !b.original.isEnded && !h.hasCorrectMajority(b.race.idleMembers) && !h.isDue(refusalTime) {
 		return
 	}
 	b.endRace()
@@ -176,11 +190,18 @@ func (h *Host) judgePendingCopy(b *batch) {
 	h.recordLead(false)
 	isNeeded := b.openCount > 0 || (b.race.isSample && b.hasProgress)
 	// In an overload every gateway refuses a part of the requests, and a dial would only add to it.
-	isOverload := b.spare.isRefused() && h.now.Sub(b.lane.decisionTime) < maxExcusedDuration
+	isOverload := false
+	if b.spare.isRefused() {
+		b.lane.refusedCopyCount++
+		isServed := h.now.Sub(h.decisionTime) < maxExcusedDuration && b.lane.refusedCopyCount < maxRefusedCopyCount
+		isOverload = isServed || h.now.Sub(b.lane.decisionTime) < maxExcusedDuration
+	}
 	if isNeeded && !isOverload && !b.isSingleCall() {
 		b.spare.connection.hasFailed = true
 	}
 }
+
+func (h *Host) hasRecentRefusal() bool { return h.now.Sub(h.budget.refusalTime) < maxRefusingDuration }
 
 // hasCorrectMajority reports whether members has as many voters as a quorum has correct ones.
 func (h *Host) hasCorrectMajority(members quorum.MemberSet) bool {
@@ -193,22 +214,25 @@ func (h *Host) isGatewayExcused(b *batch) bool {
 	if b.isSingleCall() {
 		return true
 	}
-	current, unloaded := h.gateways.current, b.race.promptMembers
+	current, unloaded, maxDuration := h.gateways.current, b.race.promptMembers, maxExcusedDuration
 	if b.original.isRefused() {
-		unloaded = b.race.idleMembers
+		unloaded, maxDuration = b.race.idleMembers, maxRefusingDuration
 	}
-	if h.hasCorrectMajority(unloaded) {
+	// For a while after an overload, a gateway admits repetitions only at a pace (F3).
+	isPaced := b.isRepetition && h.hasRecentRefusal() && h.now.Sub(current.firstCopyRefusalTime) > loadReportPeriod
+	if !isPaced && h.hasCorrectMajority(unloaded) {
 		return false
 	}
 	if current.excuseTime.IsZero() {
 		current.excuseTime = h.now
 	}
-	return h.now.Sub(current.excuseTime) < maxExcusedDuration
+	return h.now.Sub(current.excuseTime) < maxDuration
 }
 
 // recordDecision takes a verified quorum for the operation at slot.
 func (h *Host) recordDecision(b *batch, r *request, slot int) {
 	r.decided.add(slot)
+	b.lane.refusedCopyCount = 0
 	h.decisionTime, b.lane.decisionTime, r.connection.excuseTime = h.now, h.now, time.Time{}
 	if r == &b.spare && b.race.decisionTime.IsZero() {
 		b.race.decisionTime, b.race.slot = h.now, slot
