@@ -28,6 +28,8 @@ Longer runs still moved 1 to 6 hosts, by three causes:
 - A refusal can take 400 ms, and the host waited 250 ms for it. It now waits 450 ms after a recent refusal, so a failover without an overload is as fast as before.
 - At 9 requests a second of which a third pass, some of 1,000 hosts get no decision for 2 s. Delay that members report now excuses a refusing gateway for 8 s.
 
+With all of these, the test has 2,806 timely reads a second (2,701 of them gets; the others are key checks, fetches and reads of watches), 1.12 times the normal messages per operation, and no move.
+
 ## Rejected
 
 - **A lower target delay for a class of repetitions.** A window admits a whole request, so one backlog per gateway in flight already exceeds this capacity.

@@ -270,7 +270,7 @@ func (r *request) answerRead(e *evaluator, encoded []byte) error {
 		return errTurnEnded
 	}
 	outcome, err := r.evaluateRead(e, encoded)
-	e.cost += readCost
+	e.cost += readCost + e.server.config.ExtraReadCost
 	if outcome != nil {
 		p.usedBytes += outcome.UsedBytes
 		e.cost += time.Duration(outcome.WorkCount)*time.Microsecond + time.Duration(len(outcome.Result))*byteCost

@@ -71,6 +71,11 @@ type Config struct {
 	WorkerCount int
 	// ChannelLimit bounds the channels that have had a session.
 	ChannelLimit int
+	// ExtraReadCost is added to the estimated CPU time of each read, for a simulated core that is slower.
+	ExtraReadCost time.Duration
+	// GetClockSteps is nil if the driver's times have monotonic readings. Otherwise it returns the sum of the wall clock's
+	// steps since NewServer.
+	GetClockSteps func() time.Duration
 	// ObserveRequest, if not nil, runs on a loop.
 	ObserveRequest func(service.FinishedRequest)
 }
@@ -140,7 +145,12 @@ func NewServer(config Config, now time.Time) *Server {
 }
 
 // getUptime converts now to a value without a pointer, which no step of the wall clock changes.
-func (s *Server) getUptime(now time.Time) time.Duration { return now.Sub(s.startTime) }
+func (s *Server) getUptime(now time.Time) time.Duration {
+	if s.config.GetClockSteps != nil {
+		now = now.Add(-s.config.GetClockSteps())
+	}
+	return now.Sub(s.startTime)
+}
 
 // StartLeaving makes the server refuse new reads and writes, so that clients move on before the replica stops.
 func (s *Server) StartLeaving() { s.isLeaving.Store(true) }

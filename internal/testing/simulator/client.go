@@ -123,6 +123,8 @@ func (s *Simulation) flushClient(sender *client) {
 			s.finishWrite(owner)
 		case *Read:
 			s.finishRead(owner)
+		case callbackOwner:
+			owner()
 		}
 	}
 }

@@ -70,10 +70,14 @@ type exchangeConnection struct {
 func (e *exchangeGateway) acceptHost(sender *client) *socket {
 	g, s := e.process, e.process.simulation
 	dialed, accepted := g.newHostSockets()
+	dialed.site = s.getHostSite(getClientMember(sender))
 	c := &exchangeConnection{itemSocket: &itemSocket{socket: accepted}, gateway: e, client: sender}
 	c.filter = func(message []byte) []byte { return c.interceptItems(message, toHost) }
 	c.core = e.AddHost(s.GetTime(), c.itemSocket)
-	c.handleMessage = func(message []byte) { c.forwardMessage(c.interceptItems(message, toReplica), toReplica) }
+	c.handleMessage = func(message []byte) {
+		s.traceItems(g.name, sender.name, message)
+		c.forwardMessage(c.interceptItems(message, toReplica), toReplica)
+	}
 	c.handleClose = c.core.Close
 	s.scheduleAfter(authenticationTimeout, func() {
 		if c.core.GetAccount() == 0 && !g.isFrozen() {

@@ -15,26 +15,18 @@ type exchangeHost struct {
 	sessions   []*host.Session // By key.
 	// gateways has the gateway of each connection that is open.
 	gateways map[*host.Connection]*gatewayMachine
-	// onHints may be nil.
-	onHints func(host.Hints)
+	// onEffects may be nil.
+	onEffects func(*host.Effects)
 }
 
 func (s *Simulation) newExchangeHost(sender *client, config host.Config) *exchangeHost {
 	h := &exchangeHost{simulation: s, client: sender, gateways: map[*host.Connection]*gatewayMachine{}}
-	config.Driver, config.GatewayCount = h, len(s.listOwnGatewayIndexes(sender))
+	config.Driver, config.GatewayCount = h, len(s.listOwnGatewayIndexes(getClientMember(sender)))
 	h.Host = host.New(config)
 	for _, key := range sender.keys {
 		h.sessions = append(h.sessions, h.NewSession(key.Credential))
 	}
 	return h
-}
-
-// listOwnGatewayIndexes returns the separate gateways of the host's company, the preferred one first.
-func (s *Simulation) listOwnGatewayIndexes(sender *client) (indexes []int) {
-	for index := 0; sender.keys[0].Identity.Member == 0 && index < s.options.Gateways.SeparateCount; index++ {
-		indexes = append(indexes, index)
-	}
-	return indexes
 }
 
 func (h *exchangeHost) startRead(read *Read, session int, isExempt bool) {
@@ -52,17 +44,15 @@ func (h *exchangeHost) cancelWrite(write *Write) { h.Cancel(&write.exchange.Oper
 
 func (h *exchangeHost) startProbe() {
 	started := &host.Probe{}
-	started.Owner = probeOwner{}
+	started.Owner = callbackOwner(func() {})
 	h.StartProbe(h.simulation.GetTime(), h.sessions[0], started)
 }
 
 func (h *exchangeHost) takeEffects() (taken hostEffects) {
 	var effects host.Effects
 	h.TakeEffects(h.simulation.GetTime(), &effects)
-	for _, hints := range effects.Hints {
-		if h.onHints != nil {
-			h.onHints(hints)
-		}
+	if h.onEffects != nil {
+		h.onEffects(&effects)
 	}
 	for _, completed := range effects.Completed {
 		taken.completed = append(taken.completed, completed.Owner)
@@ -78,7 +68,7 @@ func (h *exchangeHost) DialGateway(connection *host.Connection) {
 	s, sender := h.simulation, h.client
 	var target *gatewayMachine
 	if connection.Member == host.NoMember {
-		target = s.gateways[s.listOwnGatewayIndexes(sender)[connection.Index]]
+		target = s.gateways[s.listOwnGatewayIndexes(getClientMember(sender))[connection.Index]]
 	} else {
 		target = s.findMachine(sender, connection.Member).gateway
 	}
@@ -93,6 +83,7 @@ func (h *exchangeHost) DialGateway(connection *host.Connection) {
 		conn := &itemSocket{socket: g.exchange.acceptHost(sender), filter: h.filterSentItems}
 		conn.isBlocked, conn.handleClose = func() bool { return sender.isPaused }, func() { end(errSocketClosed) }
 		conn.handleMessage = func(message []byte) {
+			s.traceItems(sender.name, target.name, message)
 			if h.HandleMessage(s.GetTime(), connection, message) != nil {
 				conn.Close()
 			}

@@ -51,8 +51,10 @@ type gatewayLink struct {
 // addGateways gives the first company, which owns the clients, its separate gateways, and every replica an embedded one.
 func (s *Simulation) addGateways() {
 	s.handshakeFlights = map[string]*handshakeFlight{}
-	for range s.options.Gateways.SeparateCount {
-		s.addSeparateGateway()
+	for _, owner := range s.companies {
+		for range s.listOwnGatewayIndexes(owner.Index) {
+			s.addSeparateGateway(owner)
+		}
 	}
 	for _, target := range s.machines {
 		target.gateway = &gatewayMachine{name: target.name + "/gateway", replica: target}
@@ -68,8 +70,17 @@ func (s *Simulation) maintainGatewayLinks() {
 	}
 }
 
-func (s *Simulation) addSeparateGateway() {
-	added := &gatewayMachine{name: fmt.Sprintf("g%d", len(s.gateways)), replica: s.companies[0].machine}
+// listOwnGatewayIndexes returns the separate gateways of a company, the preferred one first.
+func (s *Simulation) listOwnGatewayIndexes(member int) (indexes []int) {
+	options := s.options.Gateways
+	for index := 0; (member == 0 || options.IsPerCompany) && index < options.SeparateCount; index++ {
+		indexes = append(indexes, member*options.SeparateCount+index)
+	}
+	return indexes
+}
+
+func (s *Simulation) addSeparateGateway(owner *company) {
+	added := &gatewayMachine{name: fmt.Sprintf("g%d", len(s.gateways)), replica: owner.machine}
 	s.gateways = append(s.gateways, added)
 	s.startGateway(added, nil)
 }
@@ -129,6 +140,9 @@ func (g *gatewayProcess) isFrozen() bool { return g.isPaused || (g.owner != nil 
 func (g *gatewayProcess) adoptSocket(end *socket) *packetSocket {
 	g.sockets = append(slices.DeleteFunc(slices.Clone(g.sockets), func(open *socket) bool { return open.handleClose == nil }), end)
 	end.isBlocked = func() bool { return g.isPaused }
+	if g.owner == nil {
+		end.site = g.simulation.getHostSite(g.replica.member)
+	}
 	return &packetSocket{socket: end}
 }
 

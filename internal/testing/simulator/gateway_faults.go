@@ -10,6 +10,9 @@ import (
 type GatewayOptions struct {
 	// SeparateCount is the number of gateways that the clients' company runs besides its replica's embedded one.
 	SeparateCount int
+	// IsPerCompany gives every company that many, and puts its hosts and gateways at the site of its replica. It needs
+	// Options.UsesExchange.
+	IsPerCompany bool
 	// FaultInterval, if not zero, is the mean time between the crashes and pauses of gateways in RunSeed.
 	FaultInterval time.Duration
 	// With HasLies, those faults also make the separate gateways and those of Byzantine members Byzantine, beyond the end of the faults.

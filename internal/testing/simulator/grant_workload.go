@@ -88,34 +88,42 @@ func (w *grantWorkload) changeGrant(onDone func()) {
 func (w *grantWorkload) putValue(writer *client, onDone func()) {
 	check := &wire.DataKeyStatusQuery{Key: drawElement(w.workloadRandom, sharedKeys...), IncludesRecipients: true}
 	w.readQuery(writer, &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: check}}, func(read *Read) {
-		result, status := read.Result, read.Result.DataKeyStatus
+		result := read.Result
 		if result.Code != wire.Code_CODE_OK {
 			onDone()
 			return
 		}
 		put := &wire.Put{
 			Key: check.Key, Ciphertext: fmt.Append(nil, "shared", w.ledger.baseSequence, len(w.writes)),
-			DataKeyVersion: status.Version, ScopeLength: result.ScopeLength, IsDataKeyFresh: true,
+			ScopeLength: result.ScopeLength, IsDataKeyFresh: true,
 		}
 		var operations []*wire.Operation
-		if status.IsStale {
-			put.DataKeyVersion++
-			install := &wire.InstallDataKey{
-				Namespace:     operation.GetDataKeyScope(put.Key, sharedNamespace, put.ScopeLength),
-				AccessVersion: result.Namespace.AccessVersion, PreviousVersion: status.Version, Commitment: []byte("commitment"),
-			}
-			for _, recipient := range result.Namespace.Recipients {
-				install.Wraps = append(install.Wraps, &wire.KeyWrap{
-					DataKeyVersion: put.DataKeyVersion, Company: recipient.Company, IsRecovery: recipient.IsRecovery,
-					Ciphertext: []byte("wrap"),
-				})
-			}
-			operations = append(operations, &wire.Operation{Kind: &wire.Operation_InstallDataKey{InstallDataKey: install}})
-		}
+		scope := operation.GetDataKeyScope(put.Key, sharedNamespace, put.ScopeLength)
+		operations, put.DataKeyVersion = buildInstallationIfStale(scope, result)
 		operations = append(operations, &wire.Operation{Kind: &wire.Operation_Put{Put: put}})
 		write := w.commitOperations(writer, onDone, operations...)
 		write.onRecorded = func(result *wire.Result) { w.applyPut(savedPut{write, put, read.startSequence}, result) }
 	})
+}
+
+// buildInstallationIfStale takes the result of a key check. It returns the operations that must precede a put, and the
+// put's data key version.
+func buildInstallationIfStale(scope string, result *wire.QueryResult) (_ []*wire.Operation, version uint64) {
+	status := result.DataKeyStatus
+	if !status.IsStale {
+		return nil, status.Version
+	}
+	install := &wire.InstallDataKey{
+		Namespace: scope, AccessVersion: result.Namespace.AccessVersion, PreviousVersion: status.Version,
+		Commitment: []byte("commitment"),
+	}
+	for _, recipient := range result.Namespace.Recipients {
+		install.Wraps = append(install.Wraps, &wire.KeyWrap{
+			DataKeyVersion: status.Version + 1, Company: recipient.Company, IsRecovery: recipient.IsRecovery,
+			Ciphertext: []byte("wrap"),
+		})
+	}
+	return []*wire.Operation{{Kind: &wire.Operation_InstallDataKey{InstallDataKey: install}}}, status.Version + 1
 }
 
 // newGrantWorkload adds the hosts of the owner, who is an operator of member 0, and of the grantees.

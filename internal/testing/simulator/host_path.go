@@ -29,10 +29,11 @@ type hostEffects struct {
 	deadline       time.Time
 }
 
-type probeOwner struct{}
+// callbackOwner is called at the completion of its operation.
+type callbackOwner func()
 
 // IsAbandoned implements hostapi.Owner.
-func (probeOwner) IsAbandoned() bool { return false }
+func (callbackOwner) IsAbandoned() bool { return false }
 
 // streamHost implements hostPath with clientcore and router.
 type streamHost struct {
@@ -55,7 +56,7 @@ func (h streamHost) cancelWrite(write *Write) { h.Cancel(&write.core.Operation) 
 
 func (h streamHost) startProbe() {
 	started := &clientcore.Probe{}
-	started.Owner = probeOwner{}
+	started.Owner = callbackOwner(func() {})
 	h.StartProbe(h.simulation.GetTime(), h.client.sessions[0], started)
 }
 
@@ -99,7 +100,8 @@ func (s *Simulation) dialGateway(
 			connect(g)
 		}
 	}
-	s.scheduleAfter(4*s.drawLinkLatency(nil, &process{machine: target.replica}), attempt)
+	hostSite, replica := s.getHostSite(getClientMember(sender)), &process{machine: target.replica}
+	s.scheduleAfter(4*s.drawSiteLatency(hostSite, s.options.Sites.getSite(replica), nil, nil), attempt)
 }
 
 // startHostHandshake runs the host's end of a channel's handshake.

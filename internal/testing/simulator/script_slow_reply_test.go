@@ -38,7 +38,7 @@ func readChangingKeyBesideSlowReplies(t *testing.T, requestDelay, readTimeout ti
 	s := startClusterWithOptions(t, options)
 	s.Kill(down)
 	s.options.Gateways.SeparateCount = 1 // Only the reader uses it.
-	s.addSeparateGateway()
+	s.addSeparateGateway(s.companies[0])
 	s.addClient()
 	reader := s.clients[len(s.clients)-1]
 	reader.hasOnlySeparateGateways = true

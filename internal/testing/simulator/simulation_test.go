@@ -44,11 +44,14 @@ func TestFixedSeedsWithSitesAndWithheldBodies(t *testing.T) {
 	}
 }
 
-// Seeds 1 and 5 of the range did not end while a member evaluated a held bulk read in a busy loop.
 func TestFixedSeedsWithIndependentRequests(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(FirstExchangeSeed); seed < FirstExchangeSeed+16; seed++ {
 		runSeedInParallel(t, DrawOptions(seed))
+	}
+	// These have failed before. journal/testing/2500-independent-requests-in-the-simulator.md gives each cause.
+	for _, offset := range []uint64{213, 272, 396, 830, 1335, 1379, 1404, 1554, 10115, 10117, 10517} {
+		runSeedInParallel(t, DrawOptions(FirstExchangeSeed+offset))
 	}
 }
 

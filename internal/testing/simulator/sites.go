@@ -77,12 +77,23 @@ type linkFaults struct {
 // drawLinkLatency returns the one-way latency of a message. A nil process stands for a host.
 func (s *Simulation) drawLinkLatency(sender, receiver *process) time.Duration {
 	sites := s.options.Sites
-	senderSite, receiverSite := sites.getSite(sender), sites.getSite(receiver)
+	return s.drawSiteLatency(sites.getSite(sender), sites.getSite(receiver), sender, receiver)
+}
+
+// getHostSite returns the site of a company's hosts and separate gateways.
+func (s *Simulation) getHostSite(member int) int {
+	if sites := s.options.Sites.MemberSites; s.options.Gateways.IsPerCompany && len(sites) > 0 {
+		return sites[member%len(sites)]
+	}
+	return s.options.Sites.HostSite
+}
+
+func (s *Simulation) drawSiteLatency(senderSite, receiverSite int, sender, receiver *process) time.Duration {
 	latency := s.networkRandom.drawLatency(s.options.NetworkLatency)
 	if senderSite == receiverSite {
 		return latency
 	}
-	roundTrip := sites.RoundTrips[senderSite][receiverSite]
+	roundTrip := s.options.Sites.RoundTrips[senderSite][receiverSite]
 	for _, end := range []*process{sender, receiver} {
 		for end != nil && end.retransmissionProbability > 0 && s.networkRandom.drawBool(end.retransmissionProbability) {
 			latency += roundTrip * 5 / 4 // TCP's loss detection waits a quarter of a round trip for reordering.

@@ -22,6 +22,7 @@ type socket struct {
 	peer       *socket
 	// owner is nil at a host's end.
 	owner *process
+	site  int
 	// channel, if set, takes the place of peer.
 	channel *terminator.Channel
 	// isReachable reports whether packets arrive at this end.
@@ -45,7 +46,7 @@ func (s *Simulation) newSocketPair(dialer, acceptor *process) (dialed, accepted 
 	dialed, accepted = &socket{simulation: s, owner: dialer}, &socket{simulation: s, owner: acceptor}
 	dialed.peer, accepted.peer = accepted, dialed
 	for _, end := range []*socket{dialed, accepted} {
-		if end.owner != nil {
+		if end.site = s.options.Sites.getSite(end.owner); end.owner != nil {
 			end.owner.sockets = append(end.owner.sockets, end)
 		}
 	}
@@ -85,7 +86,7 @@ func (k *socket) Flush() {
 		return
 	}
 	s, faults, messages := k.simulation, k.simulation.network.faults, k.unflushed
-	delay := s.drawLinkLatency(k.owner, k.peer.owner)
+	delay := s.drawSiteLatency(k.site, k.peer.site, k.owner, k.peer.owner)
 	if s.networkRandom.drawBool(faults.LossProbability) {
 		delay += s.networkRandom.drawDuration(0, 10*retransmissionInterval)
 	}
