@@ -28,7 +28,13 @@ Longer runs still moved 1 to 6 hosts, by three causes:
 - A refusal can take 400 ms, and the host waited 250 ms for it. It now waits 450 ms after a recent refusal, so a failover without an overload is as fast as before.
 - At 9 requests a second of which a third pass, some of 1,000 hosts get no decision for 2 s. Delay that members report now excuses a refusing gateway for 8 s.
 
-With all of these, the test has 2,806 timely reads a second (2,701 of them gets; the others are key checks, fetches and reads of watches), 1.12 times the normal messages per operation, and no move.
+With all of these, the test has 2,800 timely reads a second (about 2,650 of them gets; the others are key checks, fetches and reads of watches), 1.12 times the normal messages per operation, and no move.
+
+## The end of an outage
+
+After three replicas were paused for 10 s, about 400 hosts moved within 0.5 s, mostly to distant gateways, and the third second had 98.3% on time.
+A gateway reports its links only before another item, so a host that heard from its standby first took the current gateway for the one with too few.
+The current gateway now gets 1 s more after both have reported too few. In three runs, 150 to 185 changes of gateway remained, the returns included, and 99.9% were on time.
 
 ## Rejected
 
@@ -44,5 +50,5 @@ and so a key check put its company 60 ms in debt. `responder.Config.ExtraReadCos
 ## What remains
 
 - The first 2 s of an overload keep 60% of the capacity on time, with 1.5 messages per operation: windows start at 1,024 rows, and each host has saved 8 repetitions.
-- In an outage, a host with one get a second sends more than 4 messages per operation, and about 400 of 1,001 hosts move when it ends, and back within 10 s.
+- In an outage, a host with one get a second sends 4 messages per operation, and some hosts still move when it ends.
 - None of this was measured on real processes.

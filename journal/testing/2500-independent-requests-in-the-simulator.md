@@ -17,5 +17,8 @@ Seeds are offsets from 10,000,000,000. Each failure was one of liveness; no seed
 
 Seed 1554 failed in the same campaign and passes with these fixes; its cause was not traced.
 
+A mutant that survived showed one more. Its test had two members whose tags did not count, and the host left no silent gateway with or without the mutant.
+A host avoids members per gateway, so the first copy through each standby failed, and the standby was replaced. A get took 2.0 s. Such a copy is now repeated through the same standby.
+
 The first guess for the seeds that never ended was a turn whose deadline is now. Three stack dumps of each showed the reads instead.
 The other causes needed a trace of the items between hosts and gateways, which `--trace` now prints.

@@ -211,3 +211,77 @@ func TestHostsOpenRequestsAndRetainedBytesAreBounded(t *testing.T) {
 	n.runFor(2 * writeLifetime)
 	n.checkIdle()
 }
+
+// Beside the two Byzantine members, every quorum needs the two slow ones.
+func TestF3MembersWithoutAPartInQuorumsGiveNoCredit(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	for _, member := range f.members[:2] {
+		member.rowDuration, member.falseValue = 0, "false "
+	}
+	for _, member := range f.members[2:4] {
+		member.rowDuration *= 4
+	}
+	f.runLoad(0.1, 2*time.Second)
+	f.runLoad(0.75, time.Second)
+	overload := f.runLoad(0.75, 2*time.Second)
+	f.runFor(time.Second)
+	if share := float64(countWithin(overload, readDeadline)) / (2 * capacityPerSecond / 4); share < 0.9 {
+		t.Fatalf("F3 violated: on_time=%.2f of the capacity of the slow members", share)
+	}
+}
+
+// closeWindows leaves the members without room for a request of any class.
+func (n *network) closeWindows(members ...int) {
+	for _, member := range members {
+		for class := range n.gateway.links[member].windows {
+			n.gateway.links[member].windows[class].size = 0
+		}
+	}
+}
+
+func TestF3AdmittedWriteGoesToMembersWithoutRoom(t *testing.T) {
+	n := newWarmNetwork(t)
+	n.closeWindows(0, 6)
+	write := &wire.RequestContent{Class: wire.RequestClass_REQUEST_CLASS_WRITE, Write: []byte{1}}
+	n.addHost().send(write, &wire.HostRequest{})
+	n.runFor(time.Second)
+	for _, member := range n.members {
+		if len(member.rows) != 1 {
+			t.Fatalf("F3 violated: member=%d has row_count=%d, expected 1", member.index, len(member.rows))
+		}
+	}
+}
+
+func TestF3LaterRoundsNeedNoRoom(t *testing.T) {
+	n := newWarmNetwork(t)
+	n.splitMembers(20 * ms)
+	sent := n.addHost().sendRead(1)
+	n.runFor(5 * ms)
+	for range 100 { // An answer may resize a window.
+		n.closeWindows(0, 1, 2, 3, 4, 5, 6)
+		n.runFor(ms)
+	}
+	sent.checkResult(t, "value 11", 45*ms)
+	n.checkLaterRoundCount(3)
+}
+
+func TestF3RepetitionsAndBulkRequestsGetOnlyTheSpareCapacity(t *testing.T) {
+	t.Parallel()
+	for _, class := range []wire.RequestClass{wire.RequestClass_REQUEST_CLASS_READ, wire.RequestClass_REQUEST_CLASS_BULK} {
+		f := newFleet(t)
+		var firstCopies, others []*sentRequest
+		for index := range 3000 {
+			content := &wire.RequestContent{Class: class, Reads: make([]byte, 10)}
+			others = append(others, f.hosts[index%len(f.hosts)].send(content, &wire.HostRequest{IsRepetition: true}))
+			firstCopies = append(firstCopies, f.runLoad(2, ms)...)
+		}
+		duration := f.now - firstCopies[0].sendTime
+		f.runFor(time.Second)
+		onTimeCount := countWithin(firstCopies[len(firstCopies)/2:], readDeadline)
+		share := float64(onTimeCount) / (duration / 2).Seconds() / capacityPerSecond
+		if otherCount := countWithin(others[len(others)/2:], time.Second); share < 0.9 || otherCount == 0 {
+			t.Fatalf("F3 violated: %s leaves on_time=%.2f of the capacity, and has decided_count=%d", class, share, otherCount)
+		}
+	}
+}

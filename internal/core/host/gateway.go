@@ -33,6 +33,9 @@ const (
 	// succeeds, so that a fleet does not keep the gateways busy with dials during an outage.
 	minRotationDelay = 100 * time.Millisecond
 	maxRotationDelay = 2 * time.Second
+	// After members were unreachable through both gateways, the current one gets linkGracePeriod longer than the standby
+	// to reach them again. Otherwise the end of an outage would move every host that hears of it from its standby.
+	linkGracePeriod = time.Second
 	// minAvoidance is the first period for which a member is avoided at a gateway (Q2). It doubles like a penalty.
 	minAvoidance = 10 * time.Second
 )
@@ -176,6 +179,9 @@ type gatewaySet struct {
 	isCallOverdue bool
 	rotationTime  time.Time
 	rotationDelay time.Duration
+	// hasLinkOutage is set while both gateways report too few links. linkGraceTime is when linkGracePeriod ends.
+	hasLinkOutage bool
+	linkGraceTime time.Time
 	// reviewTime is when the standby is next compared with the other gateways.
 	reviewTime time.Time
 
@@ -237,7 +243,8 @@ func (h *Host) checkGateways() {
 	if !g.standby.isConnected() {
 		return
 	}
-	if !h.hasQuorum(g.current.linked) && g.standby.isLinkedFresh && h.hasQuorum(g.standby.linked) {
+	hasFewerLinks := !h.hasQuorum(g.current.linked) && g.standby.isLinkedFresh && h.hasQuorum(g.standby.linked)
+	if hasFewerLinks && h.isDue(g.linkGraceTime) {
 		h.abandonConnection(g.current, errFewLinks, minFailurePenalty)
 	} else if h.hasWithheldHints() {
 		h.abandonConnection(g.current, errWithheldHints, minLoserPenalty)
@@ -376,6 +383,11 @@ func (h *Host) handleReachability(connection *Connection, linked quorum.MemberSe
 		}
 	}
 	connection.linked, connection.isLinkedFresh = linked, true
+	if g.hasLinkOutage && h.hasQuorum(linked) {
+		g.hasLinkOutage, g.linkGraceTime = false, h.now.Add(linkGracePeriod)
+	} else if connection == g.standby && !h.hasQuorum(linked) && !h.hasQuorum(g.current.linked) {
+		g.hasLinkOutage = true
+	}
 	// A gateway reports only before another item, so what the standby has said may be old.
 	if connection == g.current && hasLostQuorum && g.standby.isConnected() && g.standby.isLinkedFresh {
 		g.standby.isLinkedFresh = false

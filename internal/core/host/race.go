@@ -41,6 +41,8 @@ type race struct {
 	// decisionTime, unless it is zero, is when the copy decided its first operation, which is that at slot.
 	decisionTime time.Time
 	slot         int
+	// resendCount counts the repetitions of the copy.
+	resendCount int
 	// originalDuration is how long the original has taken for its first decision.
 	originalDuration time.Duration
 	// promptMembers have reported a delay of less than half the timeout, and idleMembers less than minOverloadDelay.
@@ -181,8 +183,20 @@ func (h *Host) leaveLoser() {
 	h.abandonConnection(h.gateways.current, errOvertaken, minLoserPenalty)
 }
 
+// resendRejectedCopy repeats a copy whose decision did not count, without the members that it now avoids (Q2). Those
+// could otherwise make the first copy through every standby fail. The copy's timer continues, so it needs no budget.
+func (h *Host) resendRejectedCopy(b *batch) {
+	spare, hasResend := &b.spare, b.race.resendCount < h.members.GetVoterCount()-h.members.GetQuorumSize()
+	if spare.needsResend && !spare.isEnded && b.openCount > 0 && hasResend {
+		sendTime := spare.sendTime
+		h.sendRequest(b, spare, spare.connection)
+		spare.sendTime, b.race.resendCount = sendTime, b.race.resendCount+1
+	}
+}
+
 // judgePendingCopy replaces a standby through which a copy has failed.
 func (h *Host) judgePendingCopy(b *batch) {
+	h.resendRejectedCopy(b)
 	if (b.openCount > 0 || b.hasProgress) && !b.spare.isEnded && !h.isDue(h.getCopyFailureTime(b)) {
 		return
 	}
@@ -211,7 +225,8 @@ func (h *Host) hasCorrectMajority(members quorum.MemberSet) bool {
 // isGatewayExcused reports that the members may have caused the original's delay. A standby could withhold their
 // reports, so q-f of them must report that they have no such delay.
 func (h *Host) isGatewayExcused(b *batch) bool {
-	if b.isSingleCall() {
+	isUnreachable := b.original.isEnded && b.original.endReason == wire.EndReason_END_REASON_UNREACHABLE
+	if b.isSingleCall() || (isUnreachable && h.now.Before(h.gateways.linkGraceTime)) {
 		return true
 	}
 	current, unloaded, maxDuration := h.gateways.current, b.race.promptMembers, maxExcusedDuration

@@ -342,3 +342,14 @@ func TestReplayedBindingsDoNotReplaceLaterOnes(t *testing.T) {
 	f.runFor(time.Second)
 	require.Zero(t, f.host.GetStatistics().InvalidBindingCount)
 }
+
+func TestF1LoadOnAnUnboundChannelDoesNotCount(t *testing.T) {
+	f := newColdFixture(t, localRoundTrips)
+	f.editNotices(func(message *wire.MemberMessage) { message.Bindings = nil }, 0, 1)
+	f.reportDelay(100*ms, 3, 4, 5, 6)
+	f.requireSuccess(f.startGets(getInterval, 2*time.Second)...)
+	f.gateways[0].fromHost = dropAll
+	f.startGets(getInterval, time.Second)
+	require.Positive(t, f.host.GetCounters().CopyCount)
+	require.Zero(t, f.getCurrentGateway(), "K3 violated: stolen channel keys have moved the host")
+}

@@ -21,7 +21,7 @@ type guard struct {
 	removal                        edit
 }
 
-var guards = slices.Concat(orderingGuards, replicaGuards)
+var guards = slices.Concat(orderingGuards, replicaGuards, exchangeGuards)
 
 func replaceText(path, original, replacement string) edit { return edit{path, original, replacement} }
 
