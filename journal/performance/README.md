@@ -28,4 +28,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2160-cost-of-the-fixes](2160-cost-of-the-fixes.md) | What the fixes since v0.4.0 cost |
 | [2400-baseline-at-full-size](2400-baseline-at-full-size.md) | Baseline: where the time goes at v0.5.0, at full size |
 | [2342-memory-of-a-large-replica](2342-memory-of-a-large-replica.md) | A large replica's memory was mostly the collector's headroom |
-| [2403-independent-requests-at-full-size](2403-independent-requests-at-full-size.md) | Independent requests at full size |
+| [2403-independent-requests-at-full-size](2403-independent-requests-at-full-size.md) | Independent requests carry the full load without a collapse, but only 92% of reads are on time |
