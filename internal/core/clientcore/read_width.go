@@ -27,7 +27,7 @@ func (h *Host) selectFirstMembers(frame *readFrame, order []int) (askedCount int
 		healthyCount++
 	}
 	// A gateway releases the replies once so many have arrived.
-	askedCount = h.members.GetVoterCount() - h.members.GetFaultCount()
+	askedCount = h.members.GetVoterCount() - h.members.GetVoterFaultCount()
 	if healthyCount < askedCount || !h.canOmitMembers(frame) {
 		return len(order)
 	}

@@ -68,6 +68,7 @@ type link struct {
 type Members interface {
 	GetVoters() []int
 	GetFaultCount() int
+	GetVoterFaultCount() int
 }
 
 // Switch is the state of one gateway.
@@ -100,7 +101,7 @@ func (s *Switch) getFaultCount() int { return s.getMembers().GetFaultCount() }
 // countSpareLinks returns how many of the linked voters a quorum can do without.
 func (s *Switch) countSpareLinks() int {
 	members := s.getMembers()
-	spareCount := members.GetFaultCount()
+	spareCount := members.GetVoterFaultCount()
 	for _, voter := range members.GetVoters() {
 		if !s.statistics.LinkedMembers.Has(voter) {
 			spareCount--

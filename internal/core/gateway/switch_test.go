@@ -27,6 +27,8 @@ type sevenMembers struct{}
 func (sevenMembers) GetVoters() []int   { return []int{0, 1, 2, 3, 4, 5, 6} }
 func (sevenMembers) GetFaultCount() int { return 2 }
 
+func (sevenMembers) GetVoterFaultCount() int { return 2 }
+
 type fixture struct {
 	*Switch
 	effects         Effects

@@ -138,7 +138,7 @@ func (r *Router) needsMoreGateways() bool {
 		}
 		hasPenalizedPath = hasPenalizedPath || (c.current != nil && c.current.hasPenalty(r.now))
 	}
-	return failingCount > members.GetFaultCount() || ((failingCount > 0 || hasPenalizedPath) && r.isStalled())
+	return failingCount > members.GetVoterFaultCount() || ((failingCount > 0 || hasPenalizedPath) && r.isStalled())
 }
 
 func (r *Router) advanceSearch() {

@@ -49,6 +49,8 @@ type fourMembers struct{}
 func (fourMembers) GetVoters() []int   { return []int{0, 1, 2, 3} }
 func (fourMembers) GetFaultCount() int { return 1 }
 
+func (fourMembers) GetVoterFaultCount() int { return 1 }
+
 // startUploads links the first members to stalled, and has each host send its fragments to those members.
 func startUploads(t *testing.T, stalled ...*stalledConn) (doneCount *atomic.Int64, uploads *sync.WaitGroup) {
 	g := &Gateway{core: gateway.NewSwitch(0, func() gateway.Members { return fourMembers{} })}

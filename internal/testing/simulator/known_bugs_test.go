@@ -128,3 +128,14 @@ func TestWriteOfHostWithFastClockEndsWithinTwoMinutes(t *testing.T) {
 		require.Nil(t, write.recordedResult)
 	})
 }
+
+func TestWritesSucceedInSeedsWithUnconfirmedCauses(t *testing.T) {
+	t.Parallel()
+	for seed, expected := range map[uint64]string{
+		6161100459: `c4/write3 ended with an error: the certificate is expired`,
+		7000100654: `timeout while waiting for a receipt for c0/write6`,
+	} {
+		failure := RunSeed(DrawOptions(seed)).Failure
+		knownbugtest.ExpectFailure(t, expected, func(t require.TestingT) { require.Nil(t, failure) })
+	}
+}

@@ -171,3 +171,9 @@ func TestSeparateStreamsKeepTheFaultsWhenTheTrafficChanges(t *testing.T) {
 	require.Greater(t, len(faults), 5)
 	require.Equal(t, faults, listFaults(2))
 }
+
+// A host must look for other gateways once more voters fail than a list with an expelled member can spare.
+func TestFixedSeedWithExpelledMember(t *testing.T) {
+	t.Parallel()
+	runSeedInParallel(t, DrawOptions(7000100233))
+}
