@@ -112,6 +112,8 @@ type Host struct {
 	operationCount int
 	// sendTime is that of the last request, and decisionTime that of the last verified quorum.
 	sendTime, decisionTime time.Time
+	// probedSequence is the head that the last probe has confirmed, or zero if that has not settled.
+	probedSequence uint64
 }
 
 // New returns a Host that connects at its first request.

@@ -30,6 +30,8 @@ type probeTally struct {
 	// statements is indexed by member, and set for answered.
 	statements []probeStatement
 	answered   quorum.MemberSet
+	// stale have stated a head below the request's minimum sequence, which no correct member does (R5).
+	stale quorum.MemberSet
 	// confirmed is set once probe.Epoch is.
 	confirmed probeStatement
 }
@@ -38,6 +40,7 @@ type probeTally struct {
 func (h *Host) StartProbe(now time.Time, session *Session, probe *Probe) {
 	h.now = now
 	probe.read, probe.Message = &probe.Read, wire.Read{Query: &wire.Query{Kind: &wire.Query_Head{Head: &wire.HeadQuery{}}}}
+	probe.Message.ThroughSequence, h.probedSequence = h.probedSequence, 0
 	b := h.newBatch(h.lanes[bulkReads])
 	h.leaveWindow(b) // It waits for the slowest member.
 	b.probe = &probeTally{probe: probe, statements: make([]probeStatement, wire.MaxMemberCount)}
@@ -52,6 +55,10 @@ func newProbeStatement(epoch *membership.Epoch, decision *wire.Decision) probeSt
 
 // recordStatement takes the members whose tags count.
 func (t *probeTally) recordStatement(members quorum.MemberSet, epoch *membership.Epoch, decision *wire.Decision) {
+	result, err := wire.DecodeQueryResult(decision.Result)
+	if err == nil && result.GetHead() != nil && result.GetHead().Sequence < t.probe.Message.ThroughSequence {
+		t.stale |= members &^ t.answered
+	}
 	for member := range (members &^ t.answered).All() {
 		t.statements[member] = newProbeStatement(epoch, decision)
 		t.answered.Add(member)
@@ -94,19 +101,20 @@ func (h *Host) advanceProbe(b *batch) bool {
 	return true
 }
 
-// compareProbeStatements counts the members that state another result than the quorum for the same block.
+// compareProbeStatements counts the members that state a stale head, or another result than the quorum for its block.
 func (h *Host) compareProbeStatements(tally *probeTally) {
-	tally.probe.Answered = tally.answered
+	tally.probe.Answered, h.probedSequence = tally.answered, tally.confirmed.lastChange
 	for member := range tally.answered.All() {
 		statement := tally.statements[member]
 		if statement != tally.confirmed {
 			h.statistics.OutvotedReadReplyCount++
 		}
-		if statement.lastChange != tally.confirmed.lastChange {
+		isStale := tally.stale.Has(member)
+		if statement.lastChange != tally.confirmed.lastChange && !isStale {
 			continue
 		}
 		tally.probe.Compared.Add(member)
-		if statement.epochDigest == tally.confirmed.epochDigest && statement != tally.confirmed {
+		if isStale || statement.epochDigest == tally.confirmed.epochDigest && statement != tally.confirmed {
 			h.channels.members[member].counters.OutvotedCount++
 		}
 	}
