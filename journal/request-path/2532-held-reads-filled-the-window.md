@@ -16,3 +16,15 @@ A steady stream of such requests had the same effect, 878 ms against 12 ms witho
 **Change.** At a gateway, small requests with a minimum sequence have their own window and queue.
 
 **What remains.** Such requests can still delay each other, which includes the reads of watches, and held bulk requests can delay lists. The general remedy is a share of each window per account. It was not built.
+
+## Leads from reading, which nobody has tried
+
+They need an answer before this path becomes the default.
+
+- Anonymous handshakes can fill `maxStrangersPerLink` for 30 s, and nothing evicts the oldest. That would lock new hosts out of the gateway.
+- A gateway's 65,536 slots have no bound per account: 512 connections with 128 writes each, which name only a silent member, hold them for 70 s.
+- A write with a false credential skips its signer's request rate, and spends the link's company's 8 MiB a second. The quota of work still applies.
+- A host can hold small reads behind its own backlog at the workers, with the same effect as above.
+- A distant host's resend after invalid tags competes with its copies, so it may wait for the batch's lifetime of 1 s.
+
+Once, with five sevenths of the gateways' links faulty, a host needed 7.7 s to find a usable gateway. The tester did not read `network/eventloop`, and removed no member under load.
