@@ -87,3 +87,16 @@ All three runs precede [2501](../overload/2501-spare-capacity.md), which correct
 4. **CPU time per read at a replica,** as in the table. It also decides how much steal a run survives.
 5. **The write pipeline,** for org7.
 6. **The choice of a source.** Gateways take results from whichever replica is fastest, so one sent up to 880 Mbit/s and its neighbor 140. A company's link has 1 Gbit/s.
+
+## Saturation on one machine
+
+The case `mixed` of the saturation suite (10 reads per write, three cores per replica) ran alternately at v0.5.0 and at 4575c84e, on an otherwise idle machine with 32 cores. No run had a violation.
+In the first round, the virtual CPUs waited 333 and 548 s for their host, and in the others at most 28 s. etcd was not run.
+
+| Thousand op/s, in three rounds | 16 hosts | 2,000 hosts |
+|---|---|---|
+| v0.5.0 | 127, 162, 150 | 52, 48, 53 |
+| Default build | 152, 185, 192 | 55, 52, 50 |
+| With `-tags exchange` | 87, 150, 166 | 67, 77, 78 |
+
+**The new path gains about half with many hosts, and loses at least a seventh with few,** against the default build of the same commit. I have not profiled the second case, which must be closed before the new path becomes the default.

@@ -40,3 +40,16 @@ The host can then accept a late notice, such as the seventh member's resumption 
 
 - A gateway that keeps a decided request, so that a host can reject a tag and get another without a round trip to the members. It saves one late read per host and Byzantine member, and costs a second state.
 - A member that announces a large result before it sends it. Without that, the gateway asks up to three further members when a result takes 10 ms longer than the quorum. Open.
+
+## Before the new path becomes the default
+
+- Close the loss with few hosts ([2403](../performance/2403-independent-requests-at-full-size.md)), known issue 99, and the leads of [2532](2532-held-reads-filled-the-window.md).
+- Run T4, T12, T13 and puts of 1 MiB on real processes, because the limit of [2501](../overload/2501-spare-capacity.md) was measured only in the simulator.
+- Run every end-to-end package with the tag. CI covers this path only through its cores' tests, the mutants and the simulator.
+- Port the tests that the tag skips, and the scripts that prove W7 and O8 through the old path. Decide how hosts and members of v0.5.0 take part in an upgrade.
+- Then delete `clientcore`, `router`, `frontend`, `terminator` and `core/gateway`, with their rules in the documents.
+
+Two faults that the end-to-end tests found with the tag are fixed. A host whose list was outdated, and which reached no quorum of it, sent nothing and so never learned the later list.
+And `status` took a stale head for that of another block, so a repeated probe now names the last confirmed head as its minimum sequence.
+
+`TestSlowReaderDelaysNobodyElseAndLosesNothing` lost its connection once under the race detector, after 15.7 s at a load average of 60. Alone it takes 3 to 7 s, as at v0.5.0. The likely cause is one of the server's timeouts of 10 s. I changed nothing.
