@@ -26,7 +26,7 @@ func (s *Session) RotateMember(ctx context.Context) (WriteResult, error) {
 
 // RevokeMemberKey revokes the signing key with which any company's replica votes at the call, also its last one or an
 // interim key. If a pair that the replica had already prepared is installed meanwhile, it revokes that pair's
-// active key too. It returns ErrNotFound for a member without a key.
+// active key too, and returns that second write. It returns ErrNotFound for a member without a key.
 func (s *Session) RevokeMemberKey(ctx context.Context, company string) (WriteResult, error) {
 	answer, err := s.readMembership(ctx)
 	if err != nil {
@@ -46,37 +46,37 @@ func (s *Session) RevokeMemberKey(ctx context.Context, company string) (WriteRes
 	if err != nil || len(keys.StandbyKey) == 0 { // The revocation of a last key can end the quorum for a read.
 		return result, err
 	}
-	if err := s.revokeOvertakingKey(ctx, company, member, keys.Generation, result); err != nil {
+	last, err := s.revokeOvertakingKey(ctx, company, member, keys.Generation, result)
+	if err != nil {
 		return result, fmt.Errorf("%w: the key of %s is revoked, but a pair from before that may be in force; "+
 			"repeat the revocation: %v", ErrOutcomeUnknown, company, err)
 	}
-	return result, nil
+	return last, nil
 }
 
 // revokeOvertakingKey revokes the active key of the pair after generation, if that pair was installed by the end of the
-// block of revocation. Any later pair was requested after the read of generation.
+// block of revocation. Any later pair was requested after the read of generation. It returns the last revocation.
 func (s *Session) revokeOvertakingKey(
 	ctx context.Context, company string, member int, generation uint64, revocation WriteResult,
-) error {
+) (WriteResult, error) {
 	record, err := s.readEpoch(ctx, &wire.EpochQuery{})
 	if err != nil {
-		return err
+		return revocation, err
 	}
 	keys := record.GetMemberKeys(member)
 	if keys.Generation != generation+1 || len(keys.StandbyKey) == 0 {
-		return nil
+		return revocation, nil
 	}
 	if record.ParentSequence > revocation.Sequence {
 		number := revocation.Receipt.GetInfo().Epoch + 1
 		if record, err = s.readEpoch(ctx, &wire.EpochQuery{Number: &number}); err != nil {
-			return err
+			return revocation, err
 		}
 	}
 	if record.GetMemberKeys(member).Generation == generation {
-		return nil // The pair answers the revocation.
+		return revocation, nil // The pair answers the revocation.
 	}
-	_, err = s.sendRevokeKey(ctx, company, &wire.RevokeKey{Member: uint32(member), PublicKey: keys.ActiveKey})
-	return err
+	return s.sendRevokeKey(ctx, company, &wire.RevokeKey{Member: uint32(member), PublicKey: keys.ActiveKey})
 }
 
 func (s *Session) sendRevokeKey(ctx context.Context, company string, revoke *wire.RevokeKey) (WriteResult, error) {

@@ -41,7 +41,9 @@ func TestKeyRevocationCoversPairThatOvertakesIt(t *testing.T) {
 		}
 		return reply
 	}, 0, 1, 2, 3, 4, 5, 6)
-	c.requireWritten(operator.RevokeMemberKey(c.ctx, company.Name))
+	result, err := operator.RevokeMemberKey(c.ctx, company.Name)
+	c.requireWritten(result, err)
+	require.Equal(t, c.Machine.GetHead().Epoch.ParentSequence, result.Sequence, "the pair is in force after the result")
 	keys := c.Machine.GetHead().Epoch.GetMemberKeys(member)
 	require.EqualValues(t, 1, keys.Generation)
 	require.Equal(t, standby.Identity.PublicKey, keys.ActiveKey)
