@@ -6,3 +6,8 @@ If a rotation overtakes `RevokeMemberKey`, its first write names a retired key a
 The key in force at that sequence number was still in force in the next block, exactly as the checker said. v0.5.0 has the same code.
 
 The call now returns its last write. `TestKeyRevocationCoversPairThatOvertakesIt` forces that order, and its new assertion failed before the change. The checker is unchanged.
+
+## Another failure of the same check run
+
+Three parallel subtests of `delivery.TestCommands` took backups as one company, and one was refused because a later one had asked for another checkpoint. That limit and its error are as in v0.5.0.
+The new import tests have enlarged the shared state, which probably made the backups overlap. They now take turns, with the same assertions.

@@ -24,6 +24,8 @@ func TestMain(m *testing.M) { endtoend.RunTests(m) }
 type fixture struct {
 	*endtoend.Cluster
 	session *client.Session
+	// backupMutex serializes the backups, because a replica retains one checkpoint per company for them.
+	backupMutex sync.Mutex
 }
 
 func TestCommands(t *testing.T) {
@@ -86,6 +88,13 @@ func (f *fixture) requireStatus(t *testing.T, expected int, arguments ...string)
 	result := f.RunCommand(0, addTimeout(arguments)...)
 	require.Equal(t, expected, result.ExitStatus, "%v: %s", arguments, result.Stderr)
 	return result.Stdout + result.Stderr
+}
+
+func (f *fixture) createBackup(t *testing.T, path string) {
+	t.Helper()
+	f.backupMutex.Lock()
+	defer f.backupMutex.Unlock()
+	f.requireStatus(t, 0, "backup", "create", path)
 }
 
 func (f *fixture) putValue(t *testing.T, key, value string) {

@@ -70,7 +70,7 @@ func (f *fixture) testUndoKeepsExpiry(t *testing.T) {
 	}
 	expected, backupPath := readValues(), filepath.Join(t.TempDir(), "backup")
 	targetTime := f.getSecret(t, keys[0]).CreatedAt.Format(time.RFC3339Nano)
-	f.requireStatus(t, 0, "backup", "create", backupPath)
+	f.createBackup(t, backupPath)
 	f.commitOperations(t, mistakes...)
 
 	for _, arguments := range [][]string{
@@ -94,7 +94,7 @@ func (f *fixture) testRestoreOfRecreatedKeyKeepsMetadata(t *testing.T) {
 			}))
 	}
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	f.requireStatus(t, 0, "backup", "create", backupPath)
+	f.createBackup(t, backupPath)
 	f.commitOperations(t,
 		client.NewPurge(prefix+"placeholder"), client.NewPut(prefix+"placeholder", []byte("placeholder")),
 		client.NewPurge(prefix+"same"), client.NewPut(prefix+"same", []byte("value")),

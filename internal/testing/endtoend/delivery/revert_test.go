@@ -49,7 +49,7 @@ func (f *fixture) testRestoreFromBackup(t *testing.T) {
 		buildPut("purged", expected["purged"]).WithExpiry(expiryTime), buildPut("hidden", "x"), client.NewDelete(prefix+"hidden"),
 		client.NewUpdateMetadata(prefix+"purged", client.MetadataUpdate{CASRequired: new(true), SetCustomMetadata: tags}))
 	backupPath := filepath.Join(t.TempDir(), "backup")
-	f.requireStatus(t, 0, "backup", "create", backupPath)
+	f.createBackup(t, backupPath)
 	f.commitOperations(t, client.NewPut(name, []byte("new")), client.NewPut(name+"2/sibling", []byte("new")),
 		buildPut("changed", "wrong"), buildPut("new", "3"), client.NewDelete(prefix+"deleted"), client.NewPurge(prefix+"purged"))
 	f.requireStatus(t, 0, "kv", "purge", "--recursive", prefix+"large/")
