@@ -11,3 +11,6 @@ The call now returns its last write. `TestKeyRevocationCoversPairThatOvertakesIt
 
 Three parallel subtests of `delivery.TestCommands` took backups as one company, and one was refused because a later one had asked for another checkpoint. That limit and its error are as in v0.5.0.
 The new import tests have enlarged the shared state, which probably made the backups overlap. They now take turns, with the same assertions.
+
+The next run failed in `revocation_spam`, which allows no view change, while the hypervisor withheld 13 of the 32 cores. Requests waited long enough for V5 to replace the primary.
+With 16 to 24 cores withheld and other checks running, that case then had a view change in 3 of 3 runs at v0.5.0, and in 7 of 7 now. So the failure is not new, but those runs cannot show whether it has become likelier. The test is unchanged.
