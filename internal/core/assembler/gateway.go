@@ -66,11 +66,13 @@ type Gateway struct {
 
 	links [wire.MaxMemberCount]*link
 	// ranking is refreshed from the links' measurements.
-	ranking   ranking
-	hosts     map[uint32]*Host
-	lastRoute uint32
-	requests  requestTable
-	admission admission
+	ranking ranking
+	// sourceTurn is the rank of the last source that was not the own member.
+	sourceTurn int
+	hosts      map[uint32]*Host
+	lastRoute  uint32
+	requests   requestTable
+	admission  admission
 
 	// changedRequests have had an event in this turn, and dueHosts get their items at its end.
 	changedRequests []*request

@@ -18,6 +18,11 @@ const (
 	// A source that fails counts as up to maxSourcePenalty farther away. That halves in each sourcePenaltyHalfLife.
 	maxSourcePenalty      = time.Second
 	sourcePenaltyHalfLife = 2 * time.Second
+	// A source may fail for one in sourceFailureCost requests, and for maxSourceFailureBurst in a row, without a penalty.
+	// Its failures within sourceFailureInterval count as one for the penalty, because a pause affects all open requests.
+	sourceFailureCost     = 32
+	maxSourceFailureBurst = 8
+	sourceFailureInterval = 100 * time.Millisecond
 	// A member gives credit while it has been in a quorum within creditPeriod of the latest one (F3).
 	creditPeriod = time.Second
 	// minUpdateLatency is the quorum's latency above which a second round costs more than updates do (R5).
@@ -31,6 +36,9 @@ type health struct {
 	// latency is zero until the first sample.
 	latency       time.Duration
 	sourcePenalty time.Duration
+	// sourceCredit is earned by supplying results. The penalty does not grow before nextPenaltyTime.
+	sourceCredit    int
+	nextPenaltyTime instant
 	// disagreement is the recent share of decided requests in whose quorums the member's answer had no part.
 	disagreement  float64
 	agreementTime instant
@@ -53,8 +61,17 @@ func (h *health) recordAgreement(now instant, hasAgreed bool) {
 	h.disagreement += (sample - h.disagreement) / averageWeight
 }
 
-func (h *health) recordFailedSource() {
-	h.sourcePenalty += (maxSourcePenalty - h.sourcePenalty) / averageWeight
+// recordSource takes whether the member has supplied a result in time, as a request's first source.
+func (h *health) recordSource(now instant, hasDelivered bool) {
+	switch {
+	case hasDelivered:
+		h.sourceCredit = min(h.sourceCredit+1, maxSourceFailureBurst*sourceFailureCost)
+	case h.sourceCredit >= sourceFailureCost:
+		h.sourceCredit -= sourceFailureCost
+	case now >= h.nextPenaltyTime:
+		h.sourcePenalty += (maxSourcePenalty - h.sourcePenalty) / averageWeight
+		h.nextPenaltyTime = now + sourceFailureInterval
+	}
 }
 
 func (h *health) isSuspect() bool { return h.disagreement > 0.5 }
@@ -76,6 +93,8 @@ type ranking struct {
 	suspects, creditors quorum.MemberSet
 	// quorumLatency is that of the farthest member that a quorum needs.
 	quorumLatency time.Duration
+	// timelyCount is how many of sources answer no later than the quorum.
+	timelyCount int
 }
 
 func (g *Gateway) getRanking() *ranking {
@@ -110,6 +129,11 @@ func (g *Gateway) refreshRanking() {
 			result.creditors.Add(member)
 		}
 	}
+	for _, member := range result.sources {
+		if g.getSourceDistance(member) <= result.quorumLatency {
+			result.timelyCount++
+		}
+	}
 	if result.creditors.GetCount() < quorumSize {
 		result.creditors = g.statistics.LinkedMembers
 	}
@@ -124,6 +148,23 @@ func (g *Gateway) getSourceDistance(member int) time.Duration {
 		distance -= lateMargin
 	}
 	return distance
+}
+
+// selectSource returns the first source of a request among candidates, or -1. Any member that answers no later than the
+// quorum is as fast as the nearest. So it is the gateway's own if that does, and otherwise each such member in turn.
+func (g *Gateway) selectSource(candidates quorum.MemberSet) int {
+	ranking := g.getRanking()
+	timely := ranking.sources[:ranking.timelyCount]
+	if candidates.Has(g.config.Company) && slices.Contains(timely, g.config.Company) {
+		return g.config.Company
+	}
+	for range timely {
+		g.sourceTurn = (g.sourceTurn + 1) % len(timely)
+		if member := timely[g.sourceTurn]; candidates.Has(member) {
+			return member
+		}
+	}
+	return ranking.findNearest(candidates)
 }
 
 // findNearest returns the best source among candidates, or -1.

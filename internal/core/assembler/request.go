@@ -225,6 +225,9 @@ func (r *request) waitForRemainingMembers() {
 		for member := range r.asked.All() {
 			g.links[member].health.recordAgreement(g.now, agreeing.Has(member))
 		}
+		if r.source >= 0 && r.asked.Has(r.source) && r.delivering.Has(r.source) {
+			g.links[r.source].health.recordSource(g.now, true)
+		}
 	}
 	r.tally.releaseMemory()
 	r.state, r.host = unused, nil

@@ -52,7 +52,7 @@ func (r *request) start() {
 	}
 	if r.kind != callRequest {
 		r.digest = exchange.ComputeRequestDigest(r.content)
-		if r.source = ranking.findNearest(reachable &^ r.avoided); r.source >= 0 {
+		if r.source = g.selectSource(reachable &^ r.avoided); r.source >= 0 {
 			r.sources.Add(r.source)
 		}
 	}
@@ -246,7 +246,7 @@ func (r *request) askForResults(counted quorum.MemberSet) {
 			continue
 		}
 		if r.source >= 0 && r.asked.Has(r.source) && !r.delivering.Has(r.source) {
-			r.gateway.links[r.source].health.recordFailedSource()
+			r.gateway.links[r.source].health.recordSource(r.gateway.now, false)
 			r.gateway.statistics.FailedSourceCount++
 		}
 		r.source = -1

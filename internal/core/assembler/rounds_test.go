@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"pgregory.net/rapid"
 
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
@@ -91,6 +93,75 @@ func TestFaultySourceCostsOneNearRoundAndIsReplaced(t *testing.T) {
 			n.runFor(time.Second)
 			n.checkIdle()
 		})
+	}
+}
+
+// countResultRows returns how many first rows have asked each member for results since the last call.
+func (n *network) countResultRows() (counts [memberCount]int) {
+	for index, member := range n.members {
+		for _, row := range member.rows {
+			if row.IncludesResults && !row.IsLaterRound {
+				counts[index]++
+			}
+		}
+		member.rows = nil
+	}
+	return counts
+}
+
+func TestSourceIsOwnMemberWhileItIsAsFastAsTheQuorum(t *testing.T) {
+	for company, expectedCounts := range map[int][memberCount]int{
+		1: {1: 600}, 3: {3: 600}, 5: {5: 600}, 6: {100, 100, 100, 100, 100, 100, 0},
+	} {
+		n := newWarmNetwork(t)
+		n.gateway.config.Company = company
+		sent := n.sendReads(n.addHost(), 600, ms)
+		n.runFor(time.Second)
+		require.Equal(t, expectedCounts, n.countResultRows(), "company=%d", company)
+		for _, request := range sent {
+			request.checkResult(t, "value 0", 41*ms)
+		}
+	}
+}
+
+func TestRareFailuresOrOnePauseKeepOwnSource(t *testing.T) {
+	n := newWarmNetwork(t)
+	host, rowCount, isPaused := n.addHost(), 0, false
+	n.members[0].changeAnswer = func(*wire.RequestRow, *wire.AnswerRow) bool {
+		rowCount++
+		return rowCount%500 != 0 && !isPaused
+	}
+	n.sendReads(host, 3000, ms)
+	n.runFor(time.Second)
+	require.Equal(t, 3000, n.countResultRows()[0])
+
+	isPaused = true
+	n.sendReads(host, 12, ms)
+	n.runFor(ms)
+	isPaused = false
+	n.sendReads(host, 150, 10*ms)
+	n.countResultRows()
+	n.sendReads(host, 100, ms)
+	n.runFor(time.Second)
+	require.GreaterOrEqual(t, n.countResultRows()[0], 100, "the source has not returned 1.5 s after a pause")
+}
+
+func TestLossyOrSlowSourceCostsFewLaterRounds(t *testing.T) {
+	for name, isLate := range map[string]func(now time.Duration) bool{
+		"lossy":  func(now time.Duration) bool { return now%(200*ms) < 40*ms },
+		"narrow": func(time.Duration) bool { return true },
+	} {
+		n := newWarmNetwork(t)
+		n.gateway.config.Company = 6
+		n.members[2].changeAnswer = func(row *wire.RequestRow, _ *wire.AnswerRow) bool {
+			return !row.IncludesResults || !isLate(n.now)
+		}
+		sent := n.sendReads(n.addHost(), 10_000, ms)
+		n.runFor(time.Second)
+		for _, request := range sent {
+			request.checkResult(t, "value 0", 39*ms+2*lateMargin)
+		}
+		require.Less(t, n.gateway.GetStatistics().LaterRoundCount, uint64(50), name)
 	}
 }
 
