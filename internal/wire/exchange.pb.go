@@ -806,9 +806,11 @@ func (x *MemberMessage) GetAuditPage() *AuditPage {
 
 // BindingSet replaces the bindings that the host has for the channel.
 type BindingSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`  // From 1 to 65535. The host names it in its later requests.
-	Bindings      []*Binding             `protobuf:"bytes,2,rep,name=bindings,proto3" json:"bindings,omitempty"` // Up to RetainedBindingCount: the keys in use, and their successors.
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"` // From 1 to 65535. The host names it in its later requests.
+	// Up to RetainedBindingCount: the keys in use, and their successors. One without a channel chain has its predecessor's.
+	Bindings      []*Binding `protobuf:"bytes,2,rep,name=bindings,proto3" json:"bindings,omitempty"`
+	RetainsLast   bool       `protobuf:"varint,3,opt,name=retains_last,json=retainsLast,proto3" json:"retains_last,omitempty"` // The last binding of the previous version precedes bindings.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +857,13 @@ func (x *BindingSet) GetBindings() []*Binding {
 		return x.Bindings
 	}
 	return nil
+}
+
+func (x *BindingSet) GetRetainsLast() bool {
+	if x != nil {
+		return x.RetainsLast
+	}
+	return false
 }
 
 type SessionResult struct {
@@ -1754,11 +1763,12 @@ const file_heptad_v1_exchange_proto_rawDesc = "" +
 	"\vbackup_part\x18\x0e \x01(\v2\x15.heptad.v1.BackupPartR\n" +
 	"backupPart\x123\n" +
 	"\n" +
-	"audit_page\x18\x0f \x01(\v2\x14.heptad.v1.AuditPageR\tauditPage\"V\n" +
+	"audit_page\x18\x0f \x01(\v2\x14.heptad.v1.AuditPageR\tauditPage\"y\n" +
 	"\n" +
 	"BindingSet\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12.\n" +
-	"\bbindings\x18\x02 \x03(\v2\x12.heptad.v1.BindingR\bbindings\"\x82\x01\n" +
+	"\bbindings\x18\x02 \x03(\v2\x12.heptad.v1.BindingR\bbindings\x12!\n" +
+	"\fretains_last\x18\x03 \x01(\bR\vretainsLast\"\x82\x01\n" +
 	"\rSessionResult\x12\x18\n" +
 	"\asession\x18\x01 \x01(\rR\asession\x12)\n" +
 	"\x10resumption_token\x18\x02 \x01(\fR\x0fresumptionToken\x12,\n" +

@@ -16,17 +16,13 @@ const (
 	// All of a host's requests wait while it verifies a binding. A correct member sends a few per change of its keys.
 	bindingCheckInterval = time.Second / 32
 	bindingBurstCount    = 64
-
-	bindingDigestDomain wire.Domain = "known-binding"
 )
 
 // boundKey is the signing key of a verified binding (K3). A member binds with a key before it uses it, so a channel has
 // two.
 type boundKey struct {
-	key        *membership.Identity
-	notAfterNs int64
-	// digest recognizes the binding in a later set, which then needs no check.
-	digest wire.Digest
+	key, channelKey *membership.Identity
+	notAfterNs      int64
 }
 
 func (k *boundKey) isValid(now time.Time) bool { return k.key != nil && now.UnixNano() <= k.notAfterNs }
@@ -60,32 +56,30 @@ func (h *Host) takeBindingCheck(member int) bool {
 func (h *Host) handleBindings(member int, set *wire.BindingSet) {
 	state := &h.channels.members[member]
 	c := state.channel
-	if c.bindingVersion != 0 && int16(uint16(set.Version)-c.bindingVersion) <= 0 { // A gateway may replay an earlier set.
+	distance := int16(uint16(set.Version) - c.bindingVersion)
+	isReplay := c.bindingVersion != 0 && distance <= 0
+	if isReplay || (set.RetainsLast && distance != 1) { // A gateway may also alter the version that a request names.
 		return
 	}
 	var keys [wire.RetainedBindingCount]boundKey
-	var previous *membership.Binding
+	if set.RetainsLast {
+		keys[1] = c.boundKeys[1]
+	}
 	var failure error
-	for index, encoded := range set.Bindings[:min(len(set.Bindings), len(keys))] {
-		digest := wire.ComputeDigest(bindingDigestDomain, wire.Encode(encoded))
-		for _, known := range c.boundKeys {
-			if known.key != nil && known.digest == digest {
-				keys[index] = known
-			}
-		}
-		if keys[index].key != nil {
-			continue
-		}
+	for _, encoded := range set.Bindings[:min(len(set.Bindings), len(keys))] {
 		if !h.takeBindingCheck(member) {
 			return
 		}
-		binding, err := h.verifyBinding(member, previous, encoded)
-		if err != nil {
-			failure = err
-			continue
+		var previous *membership.Binding
+		if keys[1].key != nil {
+			previous = &membership.Binding{Channel: keys[1].channelKey}
 		}
-		keys[index] = boundKey{key: binding.Signing, notAfterNs: binding.NotAfter.UnixNano(), digest: digest}
-		previous = binding
+		keys[0], keys[1] = keys[1], boundKey{}
+		if binding, err := h.verifyBinding(member, previous, encoded); err != nil {
+			failure = err
+		} else {
+			keys[1] = boundKey{key: binding.Signing, channelKey: binding.Channel, notAfterNs: binding.NotAfter.UnixNano()}
+		}
 	}
 	c.boundKeys, c.bindingVersion = keys, uint16(set.Version)
 	if failure != nil { // A new channel gets the bindings again, which may be valid by then.
@@ -96,7 +90,7 @@ func (h *Host) handleBindings(member int, set *wire.BindingSet) {
 	}
 }
 
-// verifyBinding takes a binding of the same set as previous, which may be nil.
+// verifyBinding takes the channel's previous binding, which may be nil.
 func (h *Host) verifyBinding(
 	member int, previous *membership.Binding, encoded *wire.Binding,
 ) (*membership.Binding, error) {

@@ -146,6 +146,18 @@ func TestK3BindingExpiresAtEachAnswer(t *testing.T) {
 	f.requireSuccess(get, write)
 }
 
+func TestK4BindingSetRetainsOnlyTheLastOfThePreviousVersion(t *testing.T) {
+	for versionStep, expectedInvalidCount := range map[uint32]uint64{1: 3, 2: 0} {
+		f := newFixture(t, localRoundTrips)
+		f.requireSuccess(f.startGet(f.session))
+		f.editNotices(func(message *wire.MemberMessage) {
+			message.Bindings = &wire.BindingSet{Version: 1 + versionStep, Bindings: []*wire.Binding{{}}, RetainsLast: true}
+		}, 0, 1, 2)
+		f.requireSuccess(f.startGets(10*ms, 200*ms)...)
+		require.Equal(t, expectedInvalidCount, f.host.GetStatistics().InvalidBindingCount)
+	}
+}
+
 func TestBindingsThatAGatewayDroppedArriveThroughTheStandby(t *testing.T) {
 	f := newFixture(t, localRoundTrips)
 	f.bindTo(time.Minute, true, allMembers...)

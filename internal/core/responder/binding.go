@@ -1,7 +1,9 @@
 package responder
 
 import (
+	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,6 +21,12 @@ const (
 	// A channel gets steps at stepTimePerByte, because a small request can ask for all of them.
 	stepTimePerByte = time.Second / maxStepBytes
 	maxStepBurst    = time.Second
+
+	// An announcement takes announcementStep for each channel that has had a request within activePeriod, and at most
+	// maxAnnouncementDuration or an eighth of the rotation interval.
+	announcementStep        = 2 * time.Millisecond
+	activePeriod            = 10 * time.Second
+	maxAnnouncementDuration = 20 * time.Second
 )
 
 // servingKeys are the keys with which the member binds channels, or why it cannot.
@@ -53,52 +61,92 @@ func (c *Channel) signBinding(credentials *service.Credentials, signing membersh
 	return membership.SignBinding(c.server.config.Genesis.ClusterID, c.exporter, credentials.Channel, signing)
 }
 
-func (c *Channel) setBindingsLocked(current, next *wire.Binding) {
-	c.bindings, c.bindingVersion = [...]*wire.Binding{current, next}, c.bindingVersion%math.MaxUint16+1
+// addBindingLocked replaces the older of the channel's bindings, unless either has these keys. It releases c.mutex
+// while it signs.
+func (c *Channel) addBindingLocked(credentials *service.Credentials, key *node.SigningKey) {
+	hasKeys := func(binding *wire.Binding) bool { return hasChains(binding, credentials.Channel.Chain, key.Chain) }
+	if slices.ContainsFunc(c.bindings[:], hasKeys) {
+		return
+	}
+	previous, signing := c.bindings[1], membership.Credential{Signer: key.Signer, Chain: key.Chain}
+	clusterID := c.server.config.Genesis.ClusterID
+	c.mutex.Unlock()
+	signed := membership.SignRebinding(previous, clusterID, c.exporter, credentials.Channel, signing)
+	c.mutex.Lock()
+	if !slices.ContainsFunc(c.bindings[:], hasKeys) {
+		c.bindings, c.bindingVersion = [...]*wire.Binding{c.bindings[1], signed}, c.bindingVersion%math.MaxUint16+1
+	}
 }
 
-// getBindings returns the set that includes keys, or nil if that has namedVersion. It signs each binding once.
-func (c *Channel) getBindings(keys servingKeys, namedVersion uint16) *wire.BindingSet {
+// bindKeys signs the binding with keys, unless the channel has it.
+func (c *Channel) bindKeys(keys servingKeys) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.getBindingsLocked(keys, namedVersion)
+	c.addBindingLocked(keys.credentials, keys.serving.ActiveKey)
 }
 
-// getBindingsLocked releases c.mutex while it signs.
-func (c *Channel) getBindingsLocked(keys servingKeys, namedVersion uint16) *wire.BindingSet {
-	if c.findBindingLocked(keys) == nil {
-		c.mutex.Unlock()
-		key := keys.serving.ActiveKey
-		signed := c.signBinding(keys.credentials, membership.Credential{Signer: key.Signer, Chain: key.Chain})
-		c.mutex.Lock()
-		if c.findBindingLocked(keys) == nil {
-			c.setBindingsLocked(signed, nil)
-		}
+// getBindingsLocked returns the bindings that follow namedVersion, or nil if there are none. It first signs those with
+// keys and, once that is due, with the announced ones, and releases c.mutex meanwhile.
+func (c *Channel) getBindingsLocked(keys servingKeys, namedVersion uint16, uptime time.Duration) *wire.BindingSet {
+	if next := c.server.announcement.Load(); next != nil && uptime >= next.getDueTime(c.id) {
+		c.addBindingLocked(keys.credentials, keys.serving.ActiveKey)
+		c.addBindingLocked(cmp.Or(next.credentials, keys.credentials), cmp.Or(next.key, keys.serving.ActiveKey))
 	}
+	c.addBindingLocked(keys.credentials, keys.serving.ActiveKey) // A second announcement may have displaced it.
 	if namedVersion == c.bindingVersion {
 		return nil
 	}
-	bindings := slices.DeleteFunc(slices.Clone(c.bindings[:]), func(binding *wire.Binding) bool { return binding == nil })
-	return &wire.BindingSet{Version: uint32(c.bindingVersion), Bindings: bindings}
+	set, older, newer := &wire.BindingSet{Version: uint32(c.bindingVersion)}, c.bindings[0], c.bindings[1]
+	switch {
+	case older == nil:
+	case namedVersion+1 == c.bindingVersion:
+		set.RetainsLast = true
+	case older == c.findBindingLocked(keys):
+		set.Bindings = append(set.Bindings, older)
+	default: // It may have expired. The host does not get it, so it is signed again if it is needed.
+		older, c.bindings[0] = nil, nil
+	}
+	if older.GetChannelChain() == newer.ChannelChain {
+		newer = &wire.Binding{SigningChain: newer.SigningChain, SigningSignature: newer.SigningSignature}
+	}
+	set.Bindings = append(set.Bindings, newer)
+	return set
 }
 
-// AnnounceBinding adds a binding with keys that the member is about to use to the channel's next notices (K4). The
-// driver calls it for each channel at a pace, so that neither end signs or verifies for all at the moment of the
-// change.
-func (c *Channel) AnnounceBinding(credentials *service.Credentials, key *node.SigningKey, now time.Time) {
-	keys := c.server.loadKeys(now)
-	if keys.err != nil {
-		return
-	}
-	next := c.signBinding(credentials, membership.Credential{Signer: key.Signer, Chain: key.Chain})
-	isNext := func(binding *wire.Binding) bool { return hasChains(binding, next.ChannelChain, next.SigningChain) }
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.getBindingsLocked(keys, c.bindingVersion)
-	if !slices.ContainsFunc(c.bindings[:], isNext) {
-		c.setBindingsLocked(c.findBindingLocked(keys), next)
-	}
+// announcement has the keys that a member is about to use. A nil one stays as it is.
+type announcement struct {
+	credentials         *service.Credentials
+	key                 *node.SigningKey
+	startTime, duration time.Duration
 }
+
+// getDueTime spreads the channels evenly, because their IDs are random.
+func (a *announcement) getDueTime(channelID uint64) time.Duration {
+	offset, _ := bits.Mul64(channelID, uint64(a.duration))
+	return a.startTime + time.Duration(offset)
+}
+
+// StartAnnouncement adds a binding with keys that the member is about to use to its answers, on each channel from
+// another time on (K4). So neither end signs or verifies for all channels at once, and an idle channel costs nothing.
+// Nil stands for the credentials or the key in use. It returns how long the caller should wait before it uses the keys.
+func (s *Server) StartAnnouncement(
+	credentials *service.Credentials, key *node.SigningKey, now time.Time,
+) time.Duration {
+	next := &announcement{credentials: credentials, key: key, startTime: s.getUptime(now)}
+	for _, c := range s.ListChannels() {
+		if _, useTime := c.getState(); next.startTime-useTime <= activePeriod {
+			next.duration += announcementStep
+		}
+	}
+	rotationInterval := time.Duration(s.config.Genesis.Message.Parameters.RotationIntervalNs)
+	next.duration = min(next.duration, maxAnnouncementDuration, rotationInterval/8)
+	s.announcement.Store(next)
+	return next.duration
+}
+
+// EndAnnouncement forgets the announced keys. A channel that lacks their binding gets it with its first answer under
+// them.
+func (s *Server) EndAnnouncement() { s.announcement.Store(nil) }
 
 // completeMessage adds the bindings and the steps of the member list that the host of r lacks to its message. It
 // returns
@@ -111,7 +159,7 @@ func (c *Channel) completeMessage(r *request, keys servingKeys, uptime time.Dura
 	}
 	hasNumber := r.content.Number != 0 // A notice names its request, which a later round of a write does not have.
 	if keys.err == nil && hasNumber && (!isStranger || r.control == nil || !r.control.mayBeForeign) {
-		if bindings := c.getBindingsLocked(keys, namedVersion); bindings != nil {
+		if bindings := c.getBindingsLocked(keys, namedVersion, uptime); bindings != nil {
 			r.getMessage().Bindings = bindings
 		}
 	}

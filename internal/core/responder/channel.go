@@ -41,7 +41,7 @@ type Channel struct {
 	state channelState
 	// isReserved is the result of accounting.Index.AcquireChannel.
 	isReserved bool
-	// bindingVersion is that of bindings, and namedBindingVersion the last that the host has named.
+	// bindingVersion is that of the last of bindings, and namedBindingVersion the last that the host has named.
 	bindingVersion, namedBindingVersion uint16
 	// useTime is that of the last request. For a stranger, it is that of the handshake.
 	useTime  time.Duration

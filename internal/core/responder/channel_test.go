@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/service/servicetest"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -287,11 +289,19 @@ func TestR10IssuerCheckNeedsNoSessionAndFollowsRevocation(t *testing.T) {
 }
 
 // listBoundKeys verifies the bindings of reply, and returns their signing keys.
+// listBoundKeys verifies the bindings of reply, and takes the channel key as proved if the set retains a binding.
 func (h *testHost) listBoundKeys(reply *testReply) (keys [][]byte) {
-	for _, encoded := range reply.message.GetBindings().GetBindings() {
-		binding, err := h.Genesis.Epoch.VerifyBinding(h.Genesis.ClusterID, h.exporter, encoded, h.Now)
+	var previous *membership.Binding
+	set := reply.message.GetBindings()
+	if set.GetRetainsLast() {
+		channelKey, err := h.Genesis.Epoch.VerifyChain(h.Credentials.Channel.Chain, h.Now, pki.RoleReplicaChannel)
 		require.NoError(h.t, err)
-		keys = append(keys, binding.Signing.PublicKey)
+		previous = &membership.Binding{Channel: channelKey}
+	}
+	for _, encoded := range set.GetBindings() {
+		binding, err := membership.VerifyRebinding(h.Genesis.Epoch, previous, h.Genesis.ClusterID, h.exporter, encoded, h.Now)
+		require.NoError(h.t, err)
+		keys, previous = append(keys, binding.Signing.PublicKey), binding
 	}
 	return keys
 }
@@ -299,24 +309,30 @@ func (h *testHost) listBoundKeys(reply *testReply) (keys [][]byte) {
 func TestK3BindingsAreRepeatedUntilHostNamesThem(t *testing.T) {
 	f := newFixture(t)
 	host := f.connectOperator()
-	signed := host.getChannel().bindings[0]
+	signed := host.getChannel().bindings[1]
 	for range 2 {
 		host.bindingVersion = 0 // The gateway has dropped the notice.
 		keys := host.listBoundKeys(host.buildGet().exchangeRow())
 		require.Equal(t, [][]byte{f.Companies[0].ActiveKey.Identity.PublicKey}, keys, "K3 violated")
 	}
-	require.Same(t, signed, host.getChannel().bindings[0])
+	require.Same(t, signed, host.getChannel().bindings[1])
 	require.Nil(t, host.buildGet().exchangeRow().message)
 }
 
-func TestK4RotationSignsNothingOnTheLoop(t *testing.T) {
+func TestK4ChangeOfKeysSignsNothingOnTheLoop(t *testing.T) {
 	f := newFixture(t)
 	announced, unannounced := f.connectOperator(), f.connectOperator()
 	active, next := f.Companies[0].ActiveKey, f.Companies[0].StandbyKey
 	nextKey := servicetest.ConvertKey(next)
-	announced.getChannel().AnnounceBinding(f.Credentials, nextKey, f.Now)
+	f.advanceTime(f.server.StartAnnouncement(nil, nextKey, f.Now))
+	reply := announced.buildGet().exchangeRow()
+	require.Equal(t, [][]byte{next.Identity.PublicKey}, announced.listBoundKeys(reply))
+	require.Nil(t, reply.message.Bindings.Bindings[0].ChannelChain, "the host has the channel key's proof")
+	announced.bindingVersion = 0
 	keys := announced.listBoundKeys(announced.buildGet().exchangeRow())
 	require.Equal(t, [][]byte{active.Identity.PublicKey, next.Identity.PublicKey}, keys)
+	f.server.EndAnnouncement()
+	require.Nil(t, unannounced.getChannel().bindings[0], "an idle channel has cost a signature")
 
 	f.Node.Serving.ActiveKey = nextKey
 	prompt, delayed := announced.buildGet().queueRow(), unannounced.buildGet().queueRow()
@@ -325,6 +341,54 @@ func TestK4RotationSignsNothingOnTheLoop(t *testing.T) {
 	require.False(t, delayed.hasReply())
 	f.runUntilIdle()
 	require.Equal(t, [][]byte{next.Identity.PublicKey}, unannounced.listBoundKeys(delayed.takeReply()))
+}
+
+func TestK4AnnouncementIsSpreadOverActiveChannels(t *testing.T) {
+	const hostCount = 40
+	f := newFixture(t)
+	f.connectOperator()
+	f.advanceTime(activePeriod + time.Second)
+	var hosts []*testHost
+	for range hostCount {
+		hosts = append(hosts, f.connectOperator())
+	}
+	duration := f.server.StartAnnouncement(nil, servicetest.ConvertKey(f.Companies[0].StandbyKey), f.Now)
+	require.Equal(t, hostCount*announcementStep, duration)
+	countBindings := func() (bindingCount int) {
+		f.advanceTime(duration / 2)
+		for _, host := range hosts {
+			bindingCount += len(host.listBoundKeys(host.buildGet().exchangeRow()))
+		}
+		return bindingCount
+	}
+	firstCount := countBindings()
+	require.InDelta(t, hostCount/2, firstCount, hostCount/2-1)
+	require.Equal(t, hostCount, firstCount+countBindings())
+}
+
+func TestK4HostGetsTheBindingOfASecondAnnouncement(t *testing.T) {
+	f := newFixture(t)
+	host := f.connectOperator()
+	hasKey := map[string]bool{}
+	readBindings := func() {
+		reply := host.buildGet().exchangeRow()
+		if set := reply.message.GetBindings(); set != nil && !set.RetainsLast {
+			clear(hasKey)
+		}
+		for _, key := range host.listBoundKeys(reply) {
+			hasKey[string(key)] = true
+		}
+	}
+	second := f.Companies[0].IssueFor(pki.RoleReplicaSigning, "", f.Now, time.Minute)
+	secondKey := servicetest.ConvertKey(second)
+	for _, key := range []*node.SigningKey{servicetest.ConvertKey(f.Companies[0].StandbyKey), secondKey} {
+		f.advanceTime(f.server.StartAnnouncement(nil, key, f.Now))
+		readBindings()
+		f.server.EndAnnouncement()
+	}
+	f.Node.Serving.ActiveKey = secondKey
+	readBindings()
+	require.True(t, hasKey[string(second.Identity.PublicKey)], "K3 violated")
 }
 
 func TestR7MemberThatDoesNotServeTellsHostsAndGatewaysOfNewList(t *testing.T) {

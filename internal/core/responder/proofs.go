@@ -48,7 +48,7 @@ func (r *request) runProofs(worker *Worker) (isUnfinished bool) {
 	account := r.account
 	c.endProofs(r)
 	if keys := c.server.loadKeys(now); keys.err == nil && !r.control.mayBeForeign {
-		c.getBindings(keys, 0)
+		c.bindKeys(keys)
 	}
 	r.stage = stageControl
 	switch needsSessions := r.control.needsSessions(); {

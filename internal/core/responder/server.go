@@ -86,6 +86,8 @@ type Server struct {
 	node      service.Node
 	startTime time.Time
 	isLeaving atomic.Bool
+	// announcement is nil unless the member is about to use other keys.
+	announcement atomic.Pointer[announcement]
 
 	scheduler         *scheduling.Scheduler
 	accounts          *accounting.Index

@@ -137,9 +137,9 @@ func (c *Channel) QueueHints(hints *wire.Hints, turn watching.Effects) {
 	}
 	c.mutex.Lock()
 	c.hintCount++
-	message, namedVersion := &wire.MemberMessage{Hints: hints, HintCount: c.hintCount}, c.namedBindingVersion
+	message := &wire.MemberMessage{Hints: hints, HintCount: c.hintCount}
+	message.Bindings = c.getBindingsLocked(keys, c.namedBindingVersion, 0) // Announcements travel with answers.
 	c.mutex.Unlock()
-	message.Bindings = c.getBindings(keys, namedVersion)
 	c.pushMessage(message, slices.Max(hints.Sequences))
 }
 

@@ -39,13 +39,24 @@ type Binding struct {
 // SignBinding binds the connection with this TLS exporter value. Exporter labels differ by kind of
 // connection, so a binding made for a client is useless on a peer connection.
 func SignBinding(clusterID wire.Digest, exporterValue []byte, channel, signing Credential) *wire.Binding {
+	return SignRebinding(nil, clusterID, exporterValue, channel, signing)
+}
+
+// SignRebinding is SignBinding for a connection that was bound with previous, which may be nil. It reuses the channel
+// key's signature if only the signing key has changed.
+func SignRebinding(
+	previous *wire.Binding, clusterID wire.Digest, exporterValue []byte, channel, signing Credential,
+) *wire.Binding {
 	message := wire.BuildSignedBytes(bindingDomain, clusterID, exporterValue)
-	return &wire.Binding{
-		ChannelChain:     channel.Chain,
-		ChannelSignature: channel.Signer.Sign(message),
-		SigningChain:     signing.Chain,
-		SigningSignature: signing.Signer.Sign(message),
+	binding := &wire.Binding{
+		ChannelChain: channel.Chain, SigningChain: signing.Chain, SigningSignature: signing.Signer.Sign(message),
 	}
+	if previous != nil && previous.ChannelChain == channel.Chain {
+		binding.ChannelSignature = previous.ChannelSignature
+	} else {
+		binding.ChannelSignature = channel.Signer.Sign(message)
+	}
+	return binding
 }
 
 // VerifyBinding checks that a channel key and a signing key of one member signed exporterValue.
@@ -55,7 +66,7 @@ func (l *MemberList) VerifyBinding(clusterID wire.Digest, exporterValue []byte, 
 }
 
 // VerifyRebinding is VerifyBinding for a connection on which previous, if not nil, was verified under
-// the same member list. It skips the channel key's proof if only the signing key has changed.
+// the same member list. It skips the channel key's proof if only the signing key has changed, or binding omits it.
 func VerifyRebinding(chains ChainVerifier, previous *Binding, clusterID wire.Digest, exporterValue []byte, binding *wire.Binding, now time.Time) (*Binding, error) {
 	message := wire.BuildSignedBytes(bindingDomain, clusterID, exporterValue)
 	verifyProof := func(chain *wire.CertificateChain, proof []byte, role pki.Role) (*Identity, error) {
@@ -70,9 +81,10 @@ func VerifyRebinding(chains ChainVerifier, previous *Binding, clusterID wire.Dig
 	}
 	var channel *Identity
 	var err error
-	if previous != nil && previous.Channel.CheckValidity(now) == nil && previous.message.ChannelChain.EqualVT(binding.GetChannelChain()) {
+	hasValidChannel, chain := previous != nil && previous.Channel.CheckValidity(now) == nil, binding.GetChannelChain()
+	if hasValidChannel && (chain == nil || previous.message.GetChannelChain().EqualVT(chain)) {
 		channel = previous.Channel
-	} else if channel, err = verifyProof(binding.GetChannelChain(), binding.GetChannelSignature(), pki.RoleReplicaChannel); err != nil {
+	} else if channel, err = verifyProof(chain, binding.GetChannelSignature(), pki.RoleReplicaChannel); err != nil {
 		return nil, err
 	}
 	signing, err := verifyProof(binding.GetSigningChain(), binding.GetSigningSignature(), pki.RoleReplicaSigning)

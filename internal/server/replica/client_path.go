@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -23,11 +22,8 @@ const (
 	maxChannelCount = 256 << 10
 	// maxOutcomeBatches bounds the outcomes that wait for the reply goroutine.
 	maxOutcomeBatches = 4096
-
-	// An announcement takes announcementStep per channel, and at most maxAnnouncementTime or an eighth
-	// of the rotation interval.
-	announcementStep    = time.Millisecond
-	maxAnnouncementTime = 2 * time.Second
+	// urgencyCheckInterval bounds how long an announcement delays the replacement of a revoked key.
+	urgencyCheckInterval = 10 * time.Millisecond
 )
 
 // clientPath is the request path that buildinfo.UsesExchange selects. Package responder documents the exported methods.
@@ -41,15 +37,14 @@ type clientPath interface {
 	// handleOutcomes takes batches of the node loop's, oldest first.
 	handleOutcomes(batches []writeOutcomes)
 	runHintRound() (hasDelayedHints bool)
-	listAnnouncers() []bindingAnnouncer
+	// announceKeys binds the hosts' channels with keys that the replica is about to use, where nil stands for those in use
+	// (K4). It calls waitUntil for its pace, and returns early if that returns false.
+	announceKeys(credentials *service.Credentials, key *node.SigningKey, waitUntil func(time.Time) bool)
 
 	StartLeaving()
 	HasWaitingWrites() bool
 	ChargeRequest(identity *membership.Identity, cost int, now time.Time) error
 }
-
-// bindingAnnouncer binds one channel with keys that the replica is about to use (K4).
-type bindingAnnouncer func(credentials *service.Credentials, key *node.SigningKey, now time.Time)
 
 // writeOutcomes is what one round of the node loop decided about requests.
 type writeOutcomes struct {
@@ -154,23 +149,21 @@ func (r *replica) sendHints(ctx context.Context) {
 // to use. Otherwise all would sign and verify at the moment of the change, with requests waiting. Nil
 // stands for the current credentials or key. It returns early once the change is urgent, and the
 // remaining channels are bound at their next use.
-func (r *replica) announceBinding(ctx context.Context, credentials *channelCredentials, key *node.SigningKey) {
+func (r *replica) announceBinding(ctx context.Context, credentials *service.Credentials, key *node.SigningKey) {
 	// The second of two announcements must include the result of the first.
 	r.announcementMutex.Lock()
 	defer r.announcementMutex.Unlock()
-	announcers, startTime := r.path.listAnnouncers(), time.Now()
-	rotationInterval := time.Duration(r.genesis.Message.Parameters.RotationIntervalNs)
-	duration := min(time.Duration(len(announcers))*announcementStep, maxAnnouncementTime, rotationInterval/8)
-	for index, announce := range announcers {
-		serving, current, now := r.node.GetServingState(), r.credentials.Load(), time.Now()
-		hasLostKey := len(serving.Epoch.GetMemberKeys(r.self).StandbyKey) == 0 // M6.
-		if hasLostKey || current.CheckServing(serving, now) != nil {
-			return
+	r.path.announceKeys(credentials, key, func(dueTime time.Time) bool {
+		for {
+			serving, now := r.node.GetServingState(), time.Now()
+			hasLostKey := len(serving.Epoch.GetMemberKeys(r.self).StandbyKey) == 0 // M6.
+			isUrgent := hasLostKey || r.credentials.Load().CheckServing(serving, now) != nil
+			if isUrgent || !now.Before(dueTime) {
+				return !isUrgent
+			}
+			if !retry.SleepFor(ctx, min(dueTime.Sub(now), urgencyCheckInterval)) {
+				return false
+			}
 		}
-		announce(&cmp.Or(credentials, current).Credentials, cmp.Or(key, serving.ActiveKey), now)
-		dueTime := startTime.Add(duration * time.Duration(index+1) / time.Duration(len(announcers)))
-		if !retry.SleepFor(ctx, time.Until(dueTime)) {
-			return
-		}
-	}
+	})
 }

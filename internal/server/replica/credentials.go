@@ -145,7 +145,7 @@ func (r *replica) renewCredentials(ctx context.Context) {
 			return
 		}
 		if isRoutine := remaining <= 0 && !now.Before(current.notBefore); isRoutine {
-			r.announceBinding(ctx, next, nil)
+			r.announceBinding(ctx, &next.Credentials, nil)
 		}
 		r.credentials.Store(next)
 		r.links.rebindAll()

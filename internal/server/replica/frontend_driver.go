@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"sync"
@@ -98,15 +99,24 @@ func (d *frontendDriver) runHintRound() bool {
 	return d.watches.RunRound(effects)
 }
 
-func (d *frontendDriver) listAnnouncers() (announcers []bindingAnnouncer) {
-	for _, client := range d.ListConnections() {
-		announcers = append(announcers, func(credentials *service.Credentials, key *node.SigningKey, now time.Time) {
-			effects := &frontend.Effects{Now: now}
-			client.AnnounceBinding(credentials, key, effects)
+func (d *frontendDriver) announceKeys(
+	credentials *service.Credentials, key *node.SigningKey, waitUntil func(time.Time) bool,
+) {
+	const step, maxDuration = time.Millisecond, 2 * time.Second
+	clients, startTime := d.ListConnections(), time.Now()
+	rotationInterval := time.Duration(d.genesis.Message.Parameters.RotationIntervalNs)
+	duration := min(time.Duration(len(clients))*step, maxDuration, rotationInterval/8)
+	for index, client := range clients {
+		if !waitUntil(startTime.Add(duration * time.Duration(index) / time.Duration(len(clients)))) {
+			return
+		}
+		if next := cmp.Or(key, d.node.GetServingState().ActiveKey); next != nil {
+			effects := &frontend.Effects{Now: time.Now()}
+			client.AnnounceBinding(cmp.Or(credentials, &d.credentials.Load().Credentials), next, effects)
 			effects.Flush(nil)
-		})
+		}
 	}
-	return announcers
+	waitUntil(startTime.Add(duration))
 }
 
 func (d *frontendDriver) resumeChannels(ctx context.Context) {

@@ -39,8 +39,8 @@ func TestIncompleteMessagesOfOneIdentityHoldBoundedMemory(t *testing.T) {
 		sender.requirePong()
 		require.NoError(t, sender.conn.SendIncompleteMessage(messageBytes/channel.MaxFragmentBytes))
 	}
-	require.Eventually(t, func() bool { return len(f.path.listAnnouncers()) == 1+maxBytes/messageBytes }, testTimeout,
-		pollInterval)
+	hasExpectedCount := func() bool { return len(f.path.(*frontendDriver).ListConnections()) == 1+maxBytes/messageBytes }
+	require.Eventually(t, hasExpectedCount, testTimeout, pollInterval)
 	other.requirePong()
 }
 

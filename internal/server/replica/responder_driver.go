@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/responder"
 	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/watching"
@@ -169,9 +170,11 @@ func (d *responderDriver) handleOutcomes(batches []writeOutcomes) {
 
 func (d *responderDriver) runHintRound() bool { return d.RunHintRound(time.Now()) }
 
-func (d *responderDriver) listAnnouncers() (announcers []bindingAnnouncer) {
-	for _, listed := range d.ListChannels() {
-		announcers = append(announcers, listed.AnnounceBinding)
+func (d *responderDriver) announceKeys(
+	credentials *service.Credentials, key *node.SigningKey, waitUntil func(time.Time) bool,
+) {
+	if now := time.Now(); waitUntil(now) {
+		waitUntil(now.Add(d.StartAnnouncement(credentials, key, now)))
+		d.EndAnnouncement()
 	}
-	return announcers
 }

@@ -187,10 +187,15 @@ func TestResponderGetsBlocksOutcomesAndChangesFromNode(t *testing.T) {
 func TestResponderAnswersCallsAndAnnouncesKeys(t *testing.T) {
 	f := startResponderFixture(t, testFileLimit)
 	link := f.connectHost()
-	f.announceBinding(t.Context(), f.issueCredentials(0), nil)
-	message := link.exchangeControl(&wire.RequestControl{Call: &wire.RequestControl_Status{Status: true}})
+	var message *wire.MemberMessage
+	f.path.announceKeys(&f.issueCredentials(0).Credentials, nil, func(dueTime time.Time) bool {
+		time.Sleep(time.Until(dueTime))
+		message = link.exchangeControl(&wire.RequestControl{Call: &wire.RequestControl_Status{Status: true}})
+		return true
+	})
 	require.EqualValues(t, 1, message.GetStatusReport().GetSessionCount())
-	require.Len(t, message.GetBindings().GetBindings(), 2)
+	require.Len(t, message.GetBindings().GetBindings(), 1)
+	require.True(t, message.Bindings.RetainsLast)
 	for _, control := range []*wire.RequestControl{
 		{Call: &wire.RequestControl_AuditFetch{AuditFetch: &wire.AuditFetch{Session: 1}}},
 		{Call: &wire.RequestControl_BackupFetch{BackupFetch: &wire.BackupFetch{Session: 1}}},

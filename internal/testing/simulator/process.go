@@ -356,7 +356,21 @@ func (p *process) scheduleKeyCreation(request node.KeyRequest) {
 		}
 		p.disk.keys = append(p.disk.keys, keys.Active, keys.Standby)
 		s.tracef("%s created keys of generation=%d", p.name, generation)
-		p.scheduleAfter(s.random.drawLatency(p.diskLatency), func() { p.handleEvent(keys) })
+		p.scheduleAfter(s.random.drawLatency(p.diskLatency), func() { p.announceKeys(keys) })
+	})
+}
+
+// announceKeys passes new keys to the node after their announcement (K4), which a replica skips if they are urgent.
+func (p *process) announceKeys(keys node.KeysCreated) {
+	serving := p.node.GetServingState()
+	isUrgent := serving.ActiveKey == nil || len(serving.Epoch.GetMemberKeys(p.member).StandbyKey) == 0
+	if p.exchange == nil || isUrgent {
+		p.handleEvent(keys)
+		return
+	}
+	p.scheduleAfter(p.exchange.core.StartAnnouncement(nil, &keys.Active, p.readClock()), func() {
+		p.exchange.core.EndAnnouncement()
+		p.handleEvent(keys)
 	})
 }
 
