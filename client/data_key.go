@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -51,10 +52,13 @@ type dataKeyCache struct {
 	mutex   sync.RWMutex
 	keys    map[issuerapi.DataKeyName]cachedKey
 	fetches map[issuerapi.DataKeyName]chan struct{}
-	// knownNamespaces holds the scopes that have had a key or a prefetch. With hasInnerScopes, not all are namespaces.
-	hasInnerScopes  atomic.Bool
-	knownNamespaces map[string]bool
-	prefetches      map[string]*prefetch
+	// heldKeys has the scopes that have had a key or a prefetch. With hasInnerScopes, not all are namespaces. A version
+	// stays in it after its eviction from keys.
+	heldKeys       map[string]exchange.HeldKeys
+	hasInnerScopes atomic.Bool
+	prefetches     map[string]*prefetch
+	// falseReportTime is when a gateway's report of a missing key has last led to no key (D1).
+	falseReportTime time.Time
 	// writeVersions holds, by namespace, the highest version under which a session may encrypt.
 	writeVersions map[string]uint64
 	// hints is by namespace, and hintFailureTimes by member.
@@ -67,7 +71,7 @@ type dataKeyCache struct {
 func newDataKeyCache() *dataKeyCache {
 	return &dataKeyCache{
 		keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{},
-		knownNamespaces: map[string]bool{}, prefetches: map[string]*prefetch{},
+		heldKeys: map[string]exchange.HeldKeys{}, prefetches: map[string]*prefetch{},
 		writeVersions: map[string]uint64{}, hints: map[string]keyHint{}, hintFailureTimes: map[int]time.Time{},
 		missingWrapTimes: map[wrapName]time.Time{},
 	}
@@ -109,6 +113,9 @@ func (c *dataKeyCache) addEntry(name issuerapi.DataKeyName, entry cachedKey) {
 	evictIfFull(c.keys)
 	c.keys[name] = entry
 	c.markNamespace(name.Namespace)
+	held := c.heldKeys[name.Namespace]
+	held.AddVersion(name.Version)
+	c.heldKeys[name.Namespace] = held
 	if entry.isVerified || entry.author != "" {
 		evictIfFull(c.writeVersions)
 		c.writeVersions[name.Namespace] = max(c.writeVersions[name.Namespace], name.Version)

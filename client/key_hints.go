@@ -1,16 +1,12 @@
 package client
 
 import (
-	"context"
 	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// hintedFetchTimeout bounds a fetch that outlasts the request that started it.
-const hintedFetchTimeout = 5 * time.Second
 
 // keyHint is one member's unverified statement that a namespace has a new data key. It only starts a fetch early (S5).
 type keyHint struct {
@@ -23,7 +19,7 @@ func (c *dataKeyCache) addHint(member int, hint *wire.DataKeyHint) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	_, isCached := c.keys[issuerapi.DataKeyName{Namespace: hint.GetNamespace(), Version: hint.GetVersion()}]
-	if isCached || !c.knownNamespaces[hint.GetNamespace()] || time.Since(c.hintFailureTimes[member]) < prefetchBackoff {
+	if isCached || !c.isKnown(hint.GetNamespace()) || time.Since(c.hintFailureTimes[member]) < prefetchBackoff {
 		return
 	}
 	evictIfFull(c.hints)
@@ -50,20 +46,11 @@ func (c *dataKeyCache) recordHintFailure(member int) {
 	c.hintFailureTimes[member] = time.Now()
 }
 
-// startHintedFetch returns at once. A request that needs the key waits for this fetch, and repeats it after a failure.
-func (s *Session) startHintedFetch(ctx context.Context, namespace string) {
+// startHintedFetch starts the fetch for the hint of namespace, if there is one.
+func (s *Session) startHintedFetch(namespace string) {
 	cache := s.client.dataKeys
-	hint, isPresent := cache.takeHint(namespace)
-	name := issuerapi.DataKeyName{Namespace: namespace, Version: hint.version}
-	if !isPresent || cache.startFetch(name) != nil {
-		return
+	if hint, isPresent := cache.takeHint(namespace); isPresent {
+		name := issuerapi.DataKeyName{Namespace: namespace, Version: hint.version}
+		s.startEarlyFetch(name, func(error) { cache.recordHintFailure(hint.member) })
 	}
-	go func() {
-		defer cache.endFetch(name)
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), hintedFetchTimeout)
-		defer cancel()
-		if _, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{name}); err != nil {
-			cache.recordHintFailure(hint.member)
-		}
-	}()
 }

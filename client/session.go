@@ -82,6 +82,7 @@ func (c *Client) addSession(sessionConfig SessionConfig, login LoginConfig) (*Se
 	}
 	session := &Session{client: c, replicas: c.pool.NewSession(credential), issuer: issuer, id: identity.ID, company: company, isOperator: identity.Role == pki.RoleOperator}
 	session.settleTimeout = sessionConfig.SettleTimeout
+	session.replicas.SetKeyFetcher(keyFetcher{session})
 	session.renewer.start(session, identity, sessionConfig, login)
 	c.sessions[session] = struct{}{}
 	return session, nil

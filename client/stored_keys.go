@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -32,7 +33,7 @@ type prefetch struct {
 // prefetchDataKeys precedes a request for key, and returns at once with the result of findKnownScope.
 func (s *Session) prefetchDataKeys(ctx context.Context, key, namespace string) (scope string) {
 	scope = s.client.dataKeys.findKnownScope(key, namespace)
-	s.startHintedFetch(ctx, scope)
+	s.startHintedFetch(scope)
 	if scope == namespace {
 		s.startFirstFetch(ctx, key, namespace)
 	}
@@ -47,7 +48,7 @@ func (c *dataKeyCache) findKnownScope(key, namespace string) string {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	for scope := key; len(scope) > len(namespace)+1; scope, _ = path.Split(scope[:len(scope)-1]) {
-		if c.knownNamespaces[scope] {
+		if c.isKnown(scope) {
 			return scope
 		}
 	}
@@ -104,14 +105,14 @@ func (s *Session) fetchStoredKeys(ctx context.Context, keyName, namespace string
 // startPrefetch reports whether the caller must fetch the namespace's keys, and then call endPrefetch.
 func (c *dataKeyCache) startPrefetch(namespace string, session *Session) bool {
 	c.mutex.RLock()
-	isKnown := c.knownNamespaces[namespace]
+	isKnown := c.isKnown(namespace)
 	c.mutex.RUnlock()
 	if isKnown {
 		return false
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.knownNamespaces[namespace] || c.prefetches[namespace] != nil || len(c.prefetches) == maxPrefetchCount {
+	if c.isKnown(namespace) || c.prefetches[namespace] != nil || len(c.prefetches) == maxPrefetchCount {
 		return false
 	}
 	c.markNamespace(namespace)
@@ -130,15 +131,23 @@ func (c *dataKeyCache) endPrefetch(namespace string) {
 func (c *dataKeyCache) narrowKnownScope(namespace, scope string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	delete(c.knownNamespaces, namespace)
+	if scope != namespace {
+		delete(c.heldKeys, namespace)
+	}
 	c.markNamespace(scope)
+}
+
+// isKnown reports whether scope has had a key or a prefetch. It requires c.mutex.
+func (c *dataKeyCache) isKnown(scope string) bool {
+	_, isKnown := c.heldKeys[scope]
+	return isKnown
 }
 
 // markNamespace requires c.mutex.
 func (c *dataKeyCache) markNamespace(namespace string) {
-	if !c.knownNamespaces[namespace] {
-		evictIfFull(c.knownNamespaces)
-		c.knownNamespaces[namespace] = true
+	if !c.isKnown(namespace) {
+		evictIfFull(c.heldKeys)
+		c.heldKeys[namespace] = exchange.HeldKeys{}
 		c.hasInnerScopes.CompareAndSwap(false, isInnerScope(namespace))
 	}
 }

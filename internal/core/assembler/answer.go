@@ -150,6 +150,8 @@ func (r *request) addResult(result *memberResult, statement *exchange.Statement,
 		group.epoch, group.lastChange, group.result = result.epoch, result.lastChange, r.tally.retain(result.encoded)
 		if r.chargeBytes(len(result.encoded)); group.members.GetCount() >= r.quorumSize {
 			r.triedSources.Remove(result.member) // Its answer may have been full, so it can be asked for the rest.
+		} else {
+			r.reportMissingKey(result)
 		}
 	}
 }

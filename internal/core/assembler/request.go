@@ -154,6 +154,7 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	r.arrivalTime, r.firstAnswerTime = g.now, never
 	r.members = append(r.members[:0], make([]askedMember, bits.Len64(header.Members))...)
 	r.tally.reset(readCount)
+	r.recordHeldKeys(header.HeldKeys)
 	h.openRequestCount++
 	r.chargeBytes(len(r.content))
 }

@@ -28,6 +28,9 @@ type talliedRead struct {
 	firstGroup, decision reference
 	// stating have a statement on the read. The other members that have answered have refused it.
 	stating quorum.MemberSet
+	// heldKeys applies if asksForMissingKey is set, which lasts until the first result (D1).
+	asksForMissingKey bool
+	heldKeys          exchange.HeldKeys
 }
 
 // group is the equal statements on one read.

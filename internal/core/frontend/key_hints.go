@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -41,19 +42,10 @@ func (c *Connection) findHintedNamespace(readers *namespaceReaders) int {
 	return slices.IndexFunc(c.hintedNamespaces, func(hinted hintedNamespace) bool { return hinted.readers == readers })
 }
 
-// cutNamespace returns the first two segments of name.
-func cutNamespace(name string) string {
-	company, rest, _ := strings.Cut(name, "/")
-	if length := strings.IndexByte(rest, '/'); length >= 0 {
-		return name[:len(company)+1+length]
-	}
-	return name
-}
-
 // recordRead takes an authorized query whose result goes to reader.
 func (h *keyHints) recordRead(reader *Connection, query *wire.Query) {
 	status := query.GetDataKeyStatus()
-	namespace := cutNamespace(cmp.Or(query.GetGet().GetKey(), status.GetKey(), status.GetNamespace()))
+	namespace := operation.CutNamespace(cmp.Or(query.GetGet().GetKey(), status.GetKey(), status.GetNamespace()))
 	if namespace == "" {
 		return
 	}
@@ -138,7 +130,7 @@ func (h *keyHints) takeReaders(namespace string) []*Connection {
 func (h *keyHints) queueHints(installs []*wire.DataKeyHint, effects *Effects) {
 	for _, install := range installs {
 		message := &wire.ReplicaMessage{Body: &wire.ReplicaMessage_DataKeyHint{DataKeyHint: install}}
-		for _, reader := range h.takeReaders(cutNamespace(install.Namespace)) {
+		for _, reader := range h.takeReaders(operation.CutNamespace(install.Namespace)) {
 			reader.QueueMessage(message, effects)
 		}
 	}

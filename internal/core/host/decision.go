@@ -47,6 +47,11 @@ func (h *Host) handleItem(connection *Connection, kind exchange.Kind, payload []
 		if err = notice.UnmarshalVTUnsafe(payload); err == nil {
 			h.handleNotice(connection, &notice)
 		}
+	case exchange.KindMissingKey:
+		var missing wire.MissingKey
+		if err = missing.UnmarshalVTUnsafe(payload); err == nil {
+			h.handleMissingKey(connection, &missing)
+		}
 	case exchange.KindRequestEnd:
 		var end wire.RequestEnd
 		if err = end.UnmarshalVTUnsafe(payload); err == nil {

@@ -191,6 +191,9 @@ func (f *fixture) applyEffects() {
 	var effects host.Effects
 	f.host.TakeEffects(f.now, &effects)
 	f.deadline, f.hints = effects.Deadline, append(f.hints, effects.Hints...)
+	for _, missing := range effects.MissingKeys {
+		missing.Fetcher.StartFetch(missing.Key, missing.ScopeLength, missing.Version)
+	}
 	for _, completed := range effects.Completed {
 		owner := completed.Owner.(*operation)
 		require.False(f.t, owner.isDone, "an operation has completed twice")

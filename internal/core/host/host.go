@@ -62,6 +62,8 @@ type Effects struct {
 	// EndedChannels are the members whose earlier hints no longer count (K6). It applies before Hints.
 	EndedChannels quorum.MemberSet
 	Hints         []Hints
+	// MissingKeys may be fetched before their reads complete. That applies before Completed.
+	MissingKeys []MissingKey
 	// AdoptedMembers, if not nil, is a later member list to store (R7).
 	AdoptedMembers *membership.MemberList
 	// Deadline, if not zero, is the latest time for the next TakeEffects.

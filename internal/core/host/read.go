@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -28,6 +29,9 @@ type Read struct {
 	WatchSessions []*Session
 	// Subscription, if set, is made as by Subscribe. It travels with the read, and so is repeated with it.
 	Subscription *Subscription
+	// keyFetcher, unless it is nil, returns in at most one MissingKey, whose version is not among heldKeys.
+	keyFetcher KeyFetcher
+	heldKeys   exchange.HeldKeys
 
 	// These are set at the completion, unless Err is. Result is an encoded wire.QueryResult that retains nothing else.
 	Result     []byte
@@ -89,6 +93,9 @@ func (h *Host) encodeReads(e *encoder, b *batch, r *request) {
 		}
 		if o.read.Subscription != nil {
 			e.addSubscription(o.read.Subscription)
+		}
+		if o.read.keyFetcher != nil {
+			e.request.HeldKeys = exchange.AppendHeldKeys(e.request.HeldKeys, uint8(len(r.slots)), o.read.heldKeys)
 		}
 		e.reads, r.slots = wire.AppendPacked(e.reads, message), append(r.slots, uint8(slot))
 		e.content.MinSequence = max(e.content.MinSequence, message.ThroughSequence)

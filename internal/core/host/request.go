@@ -74,7 +74,9 @@ func acquireEncoder() *encoder { return encoders.Get().(*encoder) }
 
 func (e *encoder) release() {
 	if cap(e.encoded) <= maxPooledBytes {
+		heldKeys := e.request.HeldKeys[:0]
 		*e = encoder{reads: e.reads[:0], encoded: e.encoded[:0], credentials: e.credentials[:0]}
+		e.request.HeldKeys = heldKeys
 		encoders.Put(e)
 	}
 }

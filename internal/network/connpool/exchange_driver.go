@@ -57,6 +57,9 @@ func (d *exchangeDriver) applyEffects(now time.Time) {
 	for member := range effects.EndedChannels.All() {
 		d.watches.forgetMember(member)
 	}
+	for _, missing := range effects.MissingKeys {
+		missing.Fetcher.StartFetch(missing.Key, missing.ScopeLength, missing.Version)
+	}
 	for _, completed := range effects.Completed {
 		completed.Owner.(*waiter).completion <- struct{}{}
 	}

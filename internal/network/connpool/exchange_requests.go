@@ -25,6 +25,9 @@ func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read
 	if request.subscription != nil {
 		read.Subscription = new(convertHostSubscription(*request.subscription))
 	}
+	if request.session != nil && request.session.keyFetcher != nil {
+		read.AskForMissingKey(request.session.keyFetcher)
+	}
 	read.Owner = owner
 	d.core.StartRead(now, getHostSession(request.session), read, request.isBackground)
 }

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"github.com/rivenmoor/heptad/internal/core/host"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/core/watcher"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -19,7 +20,12 @@ type Session struct {
 	// watchSet.mutex guards watches.
 	watches  watcher.Session
 	isClosed atomic.Bool
+	// keyFetcher is nil for a session that decrypts nothing.
+	keyFetcher host.KeyFetcher
 }
+
+// SetKeyFetcher must precede the session's first request.
+func (s *Session) SetKeyFetcher(fetcher host.KeyFetcher) { s.keyFetcher = fetcher }
 
 // NewSession returns a session that proves credential on each connection at its first use.
 func (p *Pool) NewSession(credential membership.Credential) *Session {

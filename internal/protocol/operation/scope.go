@@ -63,3 +63,12 @@ func GetDataKeyScope(key, namespace string, scopeLength uint32) string {
 	}
 	return key[:min(len(key), int(scopeLength))]
 }
+
+// CutNamespace returns the first two segments of name, which it does not validate.
+func CutNamespace(name string) string {
+	company, rest, _ := strings.Cut(name, "/")
+	if length := strings.IndexByte(rest, '/'); length >= 0 {
+		return name[:len(company)+1+length]
+	}
+	return name
+}
