@@ -18,8 +18,8 @@ import (
 // A client's first read in a namespace fetches its data keys meanwhile, which saves a round trip to the quorum.
 // Nothing depends on that: a read whose key is still missing afterwards asks for that version, and reports any error.
 const (
-	// maxPrefetchCount leaves one of the connections to an issuer for other calls.
-	maxPrefetchCount = 3
+	// maxPrefetchCount leaves half of the connection to an issuer for other calls.
+	maxPrefetchCount = issuerapi.MaxConcurrentCallCount / 2
 	// After a failure, a session starts no prefetch for prefetchBackoff, so its denied reads do not load the issuer.
 	prefetchBackoff = time.Minute
 )

@@ -24,14 +24,15 @@ const (
 type IssuerFailure_Reason int32
 
 const (
-	IssuerFailure_REASON_UNSPECIFIED   IssuerFailure_Reason = 0
-	IssuerFailure_REASON_INVALID       IssuerFailure_Reason = 1
-	IssuerFailure_REASON_DENIED        IssuerFailure_Reason = 2
-	IssuerFailure_REASON_NOT_FOUND     IssuerFailure_Reason = 3
-	IssuerFailure_REASON_UNAVAILABLE   IssuerFailure_Reason = 4
-	IssuerFailure_REASON_INVALID_WRAP  IssuerFailure_Reason = 5
-	IssuerFailure_REASON_UNKNOWN_TOKEN IssuerFailure_Reason = 6
-	IssuerFailure_REASON_WRONG_CLUSTER IssuerFailure_Reason = 7
+	IssuerFailure_REASON_UNSPECIFIED     IssuerFailure_Reason = 0
+	IssuerFailure_REASON_INVALID         IssuerFailure_Reason = 1
+	IssuerFailure_REASON_DENIED          IssuerFailure_Reason = 2
+	IssuerFailure_REASON_NOT_FOUND       IssuerFailure_Reason = 3
+	IssuerFailure_REASON_UNAVAILABLE     IssuerFailure_Reason = 4
+	IssuerFailure_REASON_INVALID_WRAP    IssuerFailure_Reason = 5
+	IssuerFailure_REASON_UNKNOWN_TOKEN   IssuerFailure_Reason = 6
+	IssuerFailure_REASON_WRONG_CLUSTER   IssuerFailure_Reason = 7
+	IssuerFailure_REASON_UNKNOWN_SESSION IssuerFailure_Reason = 8 // The caller signs the call instead.
 )
 
 // Enum value maps for IssuerFailure_Reason.
@@ -45,16 +46,18 @@ var (
 		5: "REASON_INVALID_WRAP",
 		6: "REASON_UNKNOWN_TOKEN",
 		7: "REASON_WRONG_CLUSTER",
+		8: "REASON_UNKNOWN_SESSION",
 	}
 	IssuerFailure_Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":   0,
-		"REASON_INVALID":       1,
-		"REASON_DENIED":        2,
-		"REASON_NOT_FOUND":     3,
-		"REASON_UNAVAILABLE":   4,
-		"REASON_INVALID_WRAP":  5,
-		"REASON_UNKNOWN_TOKEN": 6,
-		"REASON_WRONG_CLUSTER": 7,
+		"REASON_UNSPECIFIED":     0,
+		"REASON_INVALID":         1,
+		"REASON_DENIED":          2,
+		"REASON_NOT_FOUND":       3,
+		"REASON_UNAVAILABLE":     4,
+		"REASON_INVALID_WRAP":    5,
+		"REASON_UNKNOWN_TOKEN":   6,
+		"REASON_WRONG_CLUSTER":   7,
+		"REASON_UNKNOWN_SESSION": 8,
 	}
 )
 
@@ -86,7 +89,7 @@ func (IssuerFailure_Reason) EnumDescriptor() ([]byte, []int) {
 }
 
 // IssuerRequest is one call on a TLS connection to an issuer. The connection has no client
-// identity: each call proves its own, so that the workloads of a host can share connections.
+// identity: each call proves its own, so that the workloads of a host can share one connection.
 type IssuerRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion   uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -94,8 +97,14 @@ type IssuerRequest struct {
 	CallerChain     *CertificateChain      `protobuf:"bytes,3,opt,name=caller_chain,json=callerChain,proto3" json:"caller_chain,omitempty"`             // Absent for enrollment and login, where tokens authenticate.
 	CallerSignature []byte                 `protobuf:"bytes,4,opt,name=caller_signature,json=callerSignature,proto3" json:"caller_signature,omitempty"` // Covers the TLS exporter value and call.
 	ClusterId       []byte                 `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`                   // Lets the issuer name the cause of a mismatch. The signatures cover it anyway.
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Differs from that of every call in progress on the connection. Zero if the caller makes one call at a time.
+	CallId uint64 `protobuf:"varint,6,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// In place of call. The issuer drops the call with call_id, and still sends its response.
+	CancelsCall bool `protobuf:"varint,7,opt,name=cancels_call,json=cancelsCall,proto3" json:"cancels_call,omitempty"`
+	// For unwrap and unwrap_stored, in place of caller_chain and caller_signature: an opened_session of this connection.
+	Session       []byte `protobuf:"bytes,8,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IssuerRequest) Reset() {
@@ -159,6 +168,27 @@ func (x *IssuerRequest) GetCallerSignature() []byte {
 func (x *IssuerRequest) GetClusterId() []byte {
 	if x != nil {
 		return x.ClusterId
+	}
+	return nil
+}
+
+func (x *IssuerRequest) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *IssuerRequest) GetCancelsCall() bool {
+	if x != nil {
+		return x.CancelsCall
+	}
+	return false
+}
+
+func (x *IssuerRequest) GetSession() []byte {
+	if x != nil {
+		return x.Session
 	}
 	return nil
 }
@@ -1050,7 +1080,9 @@ type IssuerResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Failure       *IssuerFailure         `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
 	Results       []*IssuerResult        `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
-	IsPending     bool                   `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"` // The call is in progress, and another response follows.
+	IsPending     bool                   `protobuf:"varint,3,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`            // The call is in progress, and another response follows.
+	CallId        uint64                 `protobuf:"varint,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`                     // Of the request.
+	OpenedSession []byte                 `protobuf:"bytes,5,opt,name=opened_session,json=openedSession,proto3" json:"opened_session,omitempty"` // The digest of the chain that a login has issued, or that has signed an unwrap.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1136,20 @@ func (x *IssuerResponse) GetIsPending() bool {
 		return x.IsPending
 	}
 	return false
+}
+
+func (x *IssuerResponse) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *IssuerResponse) GetOpenedSession() []byte {
+	if x != nil {
+		return x.OpenedSession
+	}
+	return nil
 }
 
 type EnrollCall_Entry struct {
@@ -1266,14 +1312,17 @@ var File_heptad_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/trust.proto\"\xd4\x01\n" +
+	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/trust.proto\"\xaa\x02\n" +
 	"\rIssuerRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12>\n" +
 	"\fcaller_chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainR\vcallerChain\x12)\n" +
 	"\x10caller_signature\x18\x04 \x01(\fR\x0fcallerSignature\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\fR\tclusterId\"\xef\x05\n" +
+	"cluster_id\x18\x05 \x01(\fR\tclusterId\x12\x17\n" +
+	"\acall_id\x18\x06 \x01(\x04R\x06callId\x12!\n" +
+	"\fcancels_call\x18\a \x01(\bR\vcancelsCall\x12\x18\n" +
+	"\asession\x18\b \x01(\fR\asession\"\xef\x05\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1326,10 +1375,10 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\n" +
 	"commitment\x18\x03 \x01(\fR\n" +
 	"commitment\x12\x12\n" +
-	"\x04wrap\x18\x04 \x01(\fR\x04wrap\"\xa7\x02\n" +
+	"\x04wrap\x18\x04 \x01(\fR\x04wrap\"\xc3\x02\n" +
 	"\rIssuerFailure\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.heptad.v1.IssuerFailure.ReasonR\x06reason\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xc2\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xde\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x11\n" +
@@ -1338,7 +1387,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\x04\x12\x17\n" +
 	"\x13REASON_INVALID_WRAP\x10\x05\x12\x18\n" +
 	"\x14REASON_UNKNOWN_TOKEN\x10\x06\x12\x18\n" +
-	"\x14REASON_WRONG_CLUSTER\x10\a\"\xa2\x02\n" +
+	"\x14REASON_WRONG_CLUSTER\x10\a\x12\x1a\n" +
+	"\x16REASON_UNKNOWN_SESSION\x10\b\"\xa2\x02\n" +
 	"\fIssuerResult\x124\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureH\x00R\afailure\x12\x16\n" +
 	"\x05token\x18\x02 \x01(\tH\x00R\x05token\x123\n" +
@@ -1352,12 +1402,14 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x1b.heptad.v1.DataKeySet.EntryR\aentries\x1a<\n" +
 	"\x05Entry\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
-	"\bdata_key\x18\x02 \x01(\fR\adataKey\"\x96\x01\n" +
+	"\bdata_key\x18\x02 \x01(\fR\adataKey\"\xd6\x01\n" +
 	"\x0eIssuerResponse\x122\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureR\afailure\x121\n" +
 	"\aresults\x18\x02 \x03(\v2\x17.heptad.v1.IssuerResultR\aresults\x12\x1d\n" +
 	"\n" +
-	"is_pending\x18\x03 \x01(\bR\tisPendingB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"is_pending\x18\x03 \x01(\bR\tisPending\x12\x17\n" +
+	"\acall_id\x18\x04 \x01(\x04R\x06callId\x12%\n" +
+	"\x0eopened_session\x18\x05 \x01(\fR\ropenedSessionB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_issuer_proto_rawDescOnce sync.Once

@@ -10,6 +10,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// maxAdmissionCheckCount bounds the concurrent checks of one issuer. Further logins wait, and then share one.
+const maxAdmissionCheckCount = 2
+
 // admission is a successful call of Config.CheckAdmission.
 type admission struct {
 	chain     *wire.CertificateChain
@@ -23,13 +26,19 @@ type admissionError struct{ error }
 func (e admissionError) Unwrap() []error { return []error{e.error, ErrUnavailable} }
 
 // checkAdmission requires a check of certificates that started after minStartTime, unless that is zero. So the
-// calls that wait for a connection share a check, and none overlooks a revocation that preceded it.
+// calls that wait for a permit share a check, and none overlooks a revocation that preceded it.
 func (e *endpoint) checkAdmission(ctx context.Context, certificates []*x509.Certificate, minStartTime time.Time) error {
 	if minStartTime.IsZero() {
 		return nil
 	}
-	if e.config.CheckAdmission == nil {
+	if e.caller.config.CheckAdmission == nil {
 		return fmt.Errorf("%w: Config.CheckAdmission is nil", ErrInvalid)
+	}
+	select {
+	case e.admissionPermits <- struct{}{}:
+		defer func() { <-e.admissionPermits }()
+	case <-ctx.Done():
+		return admissionError{fmt.Errorf("wait for other checks of the issuer's certificate: %w", ctx.Err())}
 	}
 	check := &admission{chain: &wire.CertificateChain{}, startTime: time.Now()}
 	for _, certificate := range certificates {
@@ -38,7 +47,7 @@ func (e *endpoint) checkAdmission(ctx context.Context, certificates []*x509.Cert
 	if last := e.lastAdmission.Load(); last != nil && last.startTime.After(minStartTime) && last.chain.EqualVT(check.chain) {
 		return nil
 	}
-	switch err := e.config.CheckAdmission(ctx, check.chain); {
+	switch err := e.caller.config.CheckAdmission(ctx, check.chain); {
 	case errors.Is(err, ErrDenied):
 		return err
 	case err != nil:

@@ -51,8 +51,11 @@ type Config struct {
 
 // Caller calls one company's issuers for any number of identities. It is safe for concurrent use.
 type Caller struct {
+	config    Config
 	endpoints []*endpoint
 	retries   *retry.Budget
+	// hasAnswer is set by the first response of any issuer.
+	hasAnswer atomic.Bool
 	// fallback, unless it is nil or has expired, precedes the first endpoint.
 	fallback atomic.Pointer[fallback]
 }
@@ -73,8 +76,8 @@ type pendingCall struct {
 	admissionTime time.Time
 	// isDenialLocal reports that a denial depends on one issuer's files, so that another may serve the call.
 	isDenialLocal bool
-	// onQueued is set by each endpoint, and called for each of its queue notices.
-	onQueued func()
+	// allowsSession lets the session of credential on a connection replace its signature (D2).
+	allowsSession bool
 	// onPending, if not nil, is called for each pending notice.
 	onPending func()
 }
@@ -86,12 +89,13 @@ type endpointAnswer struct {
 	err           error
 }
 
-// NewCaller returns a Caller that connects on demand and closes idle connections.
+// NewCaller returns a Caller that keeps one connection to each issuer that it has needed, until that is idle for IdleTimeout.
 func NewCaller(settings Config) *Caller {
-	c := &Caller{retries: retry.NewBudget(retry.Backoff{MinDelay: minRetryInterval, MaxDelay: maxRetryInterval})}
+	c := &Caller{config: settings}
+	c.retries = retry.NewBudget(retry.Backoff{MinDelay: minRetryInterval, MaxDelay: maxRetryInterval})
 	for _, address := range config.SplitAddressList(settings.Address) {
 		c.endpoints = append(c.endpoints, &endpoint{
-			config: &settings, address: address, retries: c.retries, permits: make(chan struct{}, maxConnectionCount),
+			caller: c, address: address, admissionPermits: make(chan struct{}, maxAdmissionCheckCount),
 		})
 	}
 	return c
@@ -111,9 +115,9 @@ func (c *Caller) WaitForRetry(ctx context.Context) error { return c.retries.Acqu
 func (c *Caller) FetchCertificates(ctx context.Context) (certificates []*x509.Certificate, err error) {
 	for _, endpoint := range c.endpoints {
 		dialContext, cancel := context.WithTimeout(ctx, 2*stallTimeout)
-		dialed, dialErr := endpoint.dialIssuer(dialContext, false, nil)
+		dialed, dialErr := endpoint.dialIssuer(dialContext, endpoint.getMembers(), false, nil)
 		if cancel(); dialErr == nil {
-			certificates = append(certificates, dialed.certificates...)
+			certificates = append(certificates, dialed.GetPeerCertificates()...)
 			dialed.Close()
 		}
 		err = errors.Join(err, dialErr)

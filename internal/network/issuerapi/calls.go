@@ -50,7 +50,7 @@ func (c *Caller) CreateTokens(ctx context.Context, operator membership.Credentia
 			return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 	}
-	return callInBatches(ctx, c, &operator, workloadNames,
+	return callInBatches(ctx, c, pendingCall{credential: &operator}, workloadNames,
 		func(_ Channel, names []string) *wire.IssuerCall {
 			call := &wire.CreateTokensCall{WorkloadNames: names, LifetimeNs: int64(lifetime)}
 			return &wire.IssuerCall{Kind: &wire.IssuerCall_CreateTokens{CreateTokens: call}}
@@ -78,7 +78,7 @@ func (c *Caller) EnrollAll(ctx context.Context, enrollments []Enrollment) ([]Cer
 			return nil, err
 		}
 	}
-	return callInBatches(ctx, c, nil, enrollments,
+	return callInBatches(ctx, c, pendingCall{}, enrollments,
 		func(channel Channel, batch []Enrollment) *wire.IssuerCall {
 			call := &wire.EnrollCall{}
 			for _, enrollment := range batch {
@@ -134,7 +134,7 @@ func (c *Caller) CertifyReplicaKey(ctx context.Context, enrollment membership.Cr
 // UnwrapDataKeys returns one result for each name. The issuer has checked every key against the
 // commitment in the cluster, and the credential against the namespace's grants (S3).
 func (c *Caller) UnwrapDataKeys(ctx context.Context, credential membership.Credential, names []DataKeyName) ([]UnwrapResult, error) {
-	return callInBatches(ctx, c, &credential, names,
+	return callInBatches(ctx, c, pendingCall{credential: &credential, allowsSession: true}, names,
 		func(_ Channel, batch []DataKeyName) *wire.IssuerCall {
 			call := &wire.UnwrapCall{}
 			for _, name := range batch {
@@ -161,14 +161,14 @@ func (c *Caller) ConfirmWrappingKey(ctx context.Context, credential membership.C
 	return err
 }
 
-func callInBatches[Entry, Result any](ctx context.Context, caller *Caller, credential *membership.Credential, entries []Entry,
+func callInBatches[Entry, Result any](ctx context.Context, caller *Caller, call pendingCall, entries []Entry,
 	buildCall func(Channel, []Entry) *wire.IssuerCall, decodeResult func(Entry, *wire.IssuerResult) (Result, error),
 ) ([]Result, error) {
 	decodedResults := make([]Result, 0, len(entries))
 	for batch := range slices.Chunk(entries, MaxBatchSize) {
-		results, err := caller.callAnyIssuer(ctx, pendingCall{credential: credential, resultCount: len(batch), buildMessage: func(channel Channel) *wire.IssuerCall {
-			return buildCall(channel, batch)
-		}})
+		call.resultCount = len(batch)
+		call.buildMessage = func(channel Channel) *wire.IssuerCall { return buildCall(channel, batch) }
+		results, err := caller.callAnyIssuer(ctx, call)
 		if err != nil {
 			return nil, err
 		}

@@ -1,12 +1,12 @@
 // Package issuerapi calls a company's issuers, and defines the parts of the protocol that the caller
-// and the issuer share. A connection carries one call at a time, and every call can
-// be repeated safely.
+// and the issuer share. One connection carries concurrent calls, and every call can be repeated safely.
 package issuerapi
 
 import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
@@ -21,6 +21,7 @@ const (
 	callDomain       wire.Domain = "issuer-call"
 	possessionDomain wire.Domain = "issuer-possession"
 	tokenDomain      wire.Domain = "issuer-token"
+	sessionDomain    wire.Domain = "issuer-session"
 
 	// TokenPrefix starts every enrollment token, and lets secret scanners recognize one. A token is
 	// the prefix, the company, a period, and the base64url form of a MAC and a payload.
@@ -30,6 +31,10 @@ const (
 	MaxBatchSize = 128
 	// MaxRequestBytes bounds an encoded IssuerRequest.
 	MaxRequestBytes = 192 << 10
+	// CallWindowBytes bounds the weights of a connection's calls in progress. An issuer reads no further request.
+	CallWindowBytes = 2 * MaxRequestBytes
+	// MaxConcurrentCallCount small calls fill the window.
+	MaxConcurrentCallCount = 32
 	// MaxTokenBytes bounds an enrollment token.
 	MaxTokenBytes = 512
 	// MaxJWTBytes bounds the JWT of a login.
@@ -37,6 +42,8 @@ const (
 	// MaxTokenLifetime bounds how long the issuer must remember a spent token.
 	MaxTokenLifetime = 30 * 24 * time.Hour
 
+	// maxCallIDBytes is the encoded size of the largest IssuerRequest.CallId.
+	maxCallIDBytes   = 1 + binary.MaxVarintLen64
 	maxResponseBytes = MaxBatchSize * (wire.MaxChainLength*wire.MaxCertificateBytes + 64)
 )
 
@@ -51,7 +58,9 @@ var (
 	// ErrWrongCluster reports an issuer with another genesis record, as around a restore. That is no verdict on the
 	// caller, and ends when both have the new files, so it also matches ErrUnavailable.
 	ErrWrongCluster = fmt.Errorf("%w: it serves another cluster", ErrUnavailable)
-	ErrNotFound     = errors.New("data key not found")
+	// ErrUnknownSession reports a session that the issuer lacks on this connection. It also matches ErrUnavailable.
+	ErrUnknownSession = fmt.Errorf("%w: unknown session", ErrUnavailable)
+	ErrNotFound       = errors.New("data key not found")
 	// ErrUnavailable reports that the issuer, or the cluster behind it, gave no answer. Retry later.
 	ErrUnavailable = errors.New("issuer unavailable")
 	// ErrUntrusted reports a server that is not the company's issuer.
@@ -65,6 +74,7 @@ var failureErrors = []struct {
 	{wire.IssuerFailure_REASON_INVALID, ErrInvalid},
 	{wire.IssuerFailure_REASON_UNKNOWN_TOKEN, ErrUnknownToken},
 	{wire.IssuerFailure_REASON_WRONG_CLUSTER, ErrWrongCluster},
+	{wire.IssuerFailure_REASON_UNKNOWN_SESSION, ErrUnknownSession},
 	{wire.IssuerFailure_REASON_DENIED, ErrDenied},
 	{wire.IssuerFailure_REASON_NOT_FOUND, ErrNotFound},
 	{wire.IssuerFailure_REASON_INVALID_WRAP, envelope.ErrInvalidWrap},
@@ -112,6 +122,11 @@ func CheckJWTSize(size int) error {
 	return nil
 }
 
+// ComputeCallWeight returns the part of CallWindowBytes that an encoded request of byteCount bytes takes.
+func ComputeCallWeight(byteCount int) int64 {
+	return int64(max(byteCount, CallWindowBytes/MaxConcurrentCallCount))
+}
+
 // Channel is what ties signatures to one connection of one cluster.
 type Channel struct {
 	clusterID     wire.Digest
@@ -126,6 +141,11 @@ func NewChannel(clusterID wire.Digest, connection *transport.Conn) Channel {
 // BuildCallBytes returns what the caller of an encoded IssuerCall signs.
 func (c Channel) BuildCallBytes(call []byte) []byte {
 	return wire.BuildSignedBytes(callDomain, c.clusterID, c.exporterValue, call)
+}
+
+// BindSessionName returns what identifies a session of this connection among those of all connections.
+func (c Channel) BindSessionName(name []byte) wire.Digest {
+	return wire.ComputeDigest(sessionDomain, c.exporterValue, name)
 }
 
 // BindToken replaces the MAC in an enrollment token with a proof of its knowledge that is valid on this connection

@@ -14,9 +14,11 @@ import (
 func (c *Caller) UnwrapStoredKeys(
 	ctx context.Context, credential membership.Credential, namespaceOrKey string,
 ) (map[uint64]envelope.DataKey, error) {
-	results, err := c.callAnyIssuer(ctx, pendingCall{credential: &credential, resultCount: 1, buildMessage: func(Channel) *wire.IssuerCall {
+	call := pendingCall{credential: &credential, allowsSession: true, resultCount: 1}
+	call.buildMessage = func(Channel) *wire.IssuerCall {
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_UnwrapStored{UnwrapStored: namespaceOrKey}}
-	}})
+	}
+	results, err := c.callAnyIssuer(ctx, call)
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,14 @@ func (c *ChainCache) VerifyChain(chain *wire.CertificateChain, now time.Time, ro
 	return identity, err
 }
 
+// VerifyChainOfAnyStanding is that method of MemberList with the cache of issuers. It neither uses nor stores verdicts
+// on whole chains.
+func (c *ChainCache) VerifyChainOfAnyStanding(
+	chain *wire.CertificateChain, now time.Time, roles ...pki.Role,
+) (*Identity, error) {
+	return c.members.verifyChain(chain, c.issuers, now, roles)
+}
+
 // HasChain reports whether the cache holds a verdict on chain.
 func (c *ChainCache) HasChain(chain *wire.CertificateChain) bool {
 	return c.identities.Contains(ComputeChainDigest(chain))

@@ -25,22 +25,26 @@ type call struct {
 	isAuthenticated bool
 	// acceptsFutureCaller lets a renewal replace a certificate that was issued while the clocks were ahead (O8).
 	acceptsFutureCaller bool
+	// openedSession is wire.IssuerResponse.OpenedSession.
+	openedSession []byte
 	// kind is the name of the call's field in IssuerCall, once that is decoded.
 	kind string
 	// creatorVerdicts lets the tokens of one batch share a read for each encoded wire.Subject.
 	creatorVerdicts map[string]error
 }
 
-// handleRequest answers an encoded IssuerRequest, and reports whether it proved an identity.
-func (s *service) handleRequest(ctx context.Context, channel issuerapi.Channel, frame []byte) (response *wire.IssuerResponse, isAuthenticated bool) {
-	c := &call{service: s, channel: channel, request: &wire.IssuerRequest{}, now: time.Now()}
-	results, err := c.dispatch(ctx, frame)
+// handleRequest answers a request, and reports whether it proved an identity.
+func (s *service) handleRequest(
+	ctx context.Context, channel issuerapi.Channel, request *wire.IssuerRequest,
+) (response *wire.IssuerResponse, isAuthenticated bool) {
+	c := &call{service: s, channel: channel, request: request, now: time.Now()}
+	results, err := c.dispatch(ctx)
 	s.metrics.recordCall(c.kind, findFailure(results, err), time.Since(c.now))
 	if err != nil {
 		s.failureLogLimiter.Do(func() { s.logger.Warn("call failed; at most one is logged per second", "error", err) })
-		return &wire.IssuerResponse{Failure: issuerapi.EncodeFailure(err)}, c.isAuthenticated
+		return &wire.IssuerResponse{Failure: issuerapi.EncodeFailure(err), OpenedSession: c.openedSession}, c.isAuthenticated
 	}
-	return &wire.IssuerResponse{Results: results}, c.isAuthenticated
+	return &wire.IssuerResponse{Results: results, OpenedSession: c.openedSession}, c.isAuthenticated
 }
 
 // findFailure returns the failure of a call, or else that of its first failed entry, or nil.
@@ -56,9 +60,9 @@ func findFailure(results []*wire.IssuerResult, err error) *wire.IssuerFailure {
 	return nil
 }
 
-func (c *call) dispatch(ctx context.Context, frame []byte) ([]*wire.IssuerResult, error) {
+func (c *call) dispatch(ctx context.Context) ([]*wire.IssuerResult, error) {
 	var message wire.IssuerCall
-	err := wire.DecodeVersioned(frame, c.request)
+	err := wire.CheckFormatVersion(c.request)
 	if err == nil {
 		err = wire.DecodeBounded(c.request.Call, &message)
 	}

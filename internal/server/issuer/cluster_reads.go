@@ -123,7 +123,7 @@ func (c *call) checkTokenCreator(ctx context.Context, id tokenID, workloadName s
 }
 
 func (c *call) unwrapDataKeys(ctx context.Context, entries []*wire.UnwrapCall_Entry) ([]*wire.IssuerResult, error) {
-	if err := c.authenticateCaller(pki.RoleWorkload, pki.RoleOperator); err != nil {
+	if err := c.authenticateUnwrapCaller(); err != nil {
 		return nil, err
 	}
 	if err := checkBatchSize(len(entries)); err != nil {

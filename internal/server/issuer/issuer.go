@@ -60,6 +60,7 @@ type service struct {
 	// members is the list at the start. Only its own root is used, so no later list can give callers
 	// under another root access to this issuer's keys.
 	members                     *membership.MemberList
+	chains                      *membership.ChainCache
 	member                      int
 	rotationInterval, clockSkew time.Duration
 
@@ -87,8 +88,8 @@ type service struct {
 	// firstAttempts holds what this process first sent to the cluster for each token. No copy of the disk has it.
 	firstAttempts *lru.Cache[tokenID, spendAttempt]
 	logins        atomic.Pointer[jwtlogin.Verifier]
-	// recentLogins is keyed by the digest of the encoded chain.
-	recentLogins *lru.Cache[wire.Digest, *membership.Identity]
+	// sessions is keyed by the results of issuerapi.Channel.BindSessionName.
+	sessions *lru.Cache[wire.Digest, *membership.Identity]
 	// registeredIDs also holds those in queuedRegistrations.
 	registeredIDs       *lru.Cache[string, struct{}]
 	queuedRegistrations chan string
@@ -101,6 +102,7 @@ type service struct {
 	// readPermits has SPIFFE IDs as its sources.
 	readPermits     *admission.Queue[string]
 	callStarts      *admission.Queue[netip.Prefix]
+	anonymousStarts *admission.Queue[netip.Prefix]
 	loginStarts     *admission.Window[netip.Prefix]
 	redeemedTickets *lru.Cache[issuerapi.TicketID, struct{}]
 	// subjectPermits is keyed by SPIFFE ID.
@@ -201,6 +203,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		clockSkew:         time.Duration(genesis.Message.Parameters.MaxClockSkewNs),
 		readPermits:       admission.NewQueue[string](maxReadCount),
 		callStarts:        admission.NewQueue[netip.Prefix](runtime.GOMAXPROCS(0)),
+		anonymousStarts:   admission.NewQueue[netip.Prefix](max(2, runtime.GOMAXPROCS(0))),
 		loginStarts:       admission.NewWindow[netip.Prefix](loginWindow),
 		connections:       connectionTable{capacity: min(maxConnectionCount, max(fileLimit/2, fileLimit-reservedFileCount))},
 		metrics:           newCallMetrics(),
@@ -210,6 +213,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.members, err = config.LoadServerMembers(settings.TrustFile, genesis); err != nil {
 		return nil, err
 	}
+	s.chains = s.members.NewChainCache(0) // Sessions take the place of a cache of whole chains.
 	s.getLatestMembers = func() *membership.MemberList { return s.members }
 	if s.member, err = config.FindCompany(s.members, settings.Company, settings.DialAddresses); err != nil {
 		return nil, err
@@ -225,7 +229,7 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 	if s.unwrappedKeys, err = lru.New[unwrapInput, envelope.DataKey](maxUnwrappedKeyCount); err != nil {
 		return nil, err
 	}
-	if s.recentLogins, err = lru.New[wire.Digest, *membership.Identity](maxRecentLoginCount); err != nil {
+	if s.sessions, err = lru.New[wire.Digest, *membership.Identity](maxSessionCount); err != nil {
 		return nil, err
 	}
 	if s.subjectPermits, err = lru.New[string, *admission.Queue[string]](maxConnectionCount); err != nil {
@@ -277,7 +281,7 @@ func (s *service) openStore(fileSystem vfs.FS) (err error) {
 
 // verifyOwnChain requires a valid chain of this company.
 func (s *service) verifyOwnChain(chain *wire.CertificateChain, now time.Time, roles ...pki.Role) (*membership.Identity, error) {
-	identity, err := s.members.VerifyChainOfAnyStanding(chain, now, roles...)
+	identity, err := s.chains.VerifyChainOfAnyStanding(chain, now, roles...)
 	if err != nil {
 		return nil, err
 	}

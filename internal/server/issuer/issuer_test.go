@@ -390,7 +390,11 @@ func FuzzHandleRequest(f *testing.F) {
 	enroll := &wire.EnrollCall{Entries: []*wire.EnrollCall_Entry{{Token: issuer.createToken("web", time.Hour)}, {}}}
 	f.Add(wire.Encode(&wire.IssuerRequest{FormatVersion: wire.FormatVersion, Call: wire.Encode(&wire.IssuerCall{Kind: &wire.IssuerCall_Enroll{Enroll: enroll}})}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		response, isAuthenticated := issuer.service.handleRequest(t.Context(), issuerapi.Channel{}, frame)
+		request := &wire.IssuerRequest{}
+		if wire.DecodeBounded(frame, request) != nil { // The issuer closes the connection.
+			return
+		}
+		response, isAuthenticated := issuer.service.handleRequest(t.Context(), issuerapi.Channel{}, request)
 		require.False(t, isAuthenticated)
 		for _, result := range response.Results {
 			require.NotNil(t, result.GetFailure())

@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -13,14 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// maxRecentLoginCount covers the time from a login to the workload's first unwrap.
-const maxRecentLoginCount = 1 << 13
-
-// verifyCallerChain skips the signatures of a chain that this process has just issued.
 func (c *call) verifyCallerChain(roles []pki.Role) (*membership.Identity, error) {
-	if identity, isRecent := c.recentLogins.Get(sha256.Sum256(wire.Encode(c.request.CallerChain))); isRecent {
-		return identity, errors.Join(identity.CheckRole(roles...), identity.CheckValidity(c.now))
-	}
 	verificationTime := c.now
 	if c.acceptsFutureCaller {
 		if chain, err := pki.ParseChain(c.request.CallerChain); err == nil && chain.GetNotBefore().After(c.now) {
@@ -60,7 +52,7 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	if err := c.checkAdmission(ctx, buildSubjectOf(&identity.Identity)); err != nil {
 		return nil, err
 	}
-	c.recentLogins.Add(sha256.Sum256(wire.Encode(chain)), identity)
+	c.openSession(chain, identity)
 	c.queueRegistration(identity.ID)
 	c.isAuthenticated = true
 	c.logger.Info("workload logged in", "workload", login.WorkloadName, "groups", login.Groups,

@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/admission"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -67,109 +66,41 @@ func (s *service) redeemTicket(ticket []byte) bool {
 	return !isRedeemed
 }
 
-func (s *service) serveConnection(ctx context.Context, entry *connectionEntry, socket net.Conn, tlsConfig *tls.Config, limiter transport.HandshakeLimiter) {
-	timeout := time.AfterFunc(requestTimeout, entry.cancel)
-	defer timeout.Stop()
-	isReserved, idleTimeout, endLogin := false, requestTimeout, func(bool) {}
-	defer func() { endLogin(false) }()
-	connection, err := transport.Accept(ctx, socket, tlsConfig, limiter, transport.Options{
-		MaxFrameBytes: issuerapi.MaxRequestBytes,
-		// A caller waits for each response, so the send queue needs room for one message only.
-		MaxQueuedBytes:   1,
+func (s *service) serveConnection(
+	ctx context.Context, entry *connectionEntry, socket net.Conn, tlsConfig *tls.Config,
+	limiter transport.HandshakeLimiter,
+) {
+	c := &connection{
+		service: s, entry: entry, source: transport.GetSource(socket.RemoteAddr()), endLogin: func(bool) {},
+		cancels: map[uint64]context.CancelFunc{}, timeout: time.AfterFunc(requestTimeout, entry.cancel),
+		idleTimeout: requestTimeout,
+	}
+	defer c.timeout.Stop()
+	defer func() { c.endLogin(false) }()
+	var err error
+	c.conn, err = transport.Accept(ctx, socket, tlsConfig, limiter, transport.Options{
+		MaxFrameBytes:    issuerapi.MaxRequestBytes,
+		MaxQueuedBytes:   1, // An empty queue takes one message of any size.
 		SendsQueueNotice: true,
 		OnAdmission:      func() { s.connections.setClass(entry, classAnonymous) },
 		AdmitNewSession: func() error {
-			timeout.Stop()
-			defer timeout.Reset(requestTimeout)
-			release, err := s.loginStarts.Acquire(ctx, transport.GetSource(socket.RemoteAddr()))
+			c.timeout.Stop()
+			defer c.timeout.Reset(requestTimeout)
+			release, err := s.loginStarts.Acquire(ctx, c.source)
 			if err == nil {
-				endLogin = release
+				c.endLogin = release
 			}
 			return err
 		},
 		RedeemTicket: func(ticket []byte) bool {
-			isReserved = s.redeemTicket(ticket)
-			if isReserved {
+			c.isReserved = s.redeemTicket(ticket)
+			if c.isReserved {
 				s.connections.setClass(entry, classReserved)
 			}
-			return isReserved
+			return c.isReserved
 		},
 	})
-	if err != nil {
-		return
+	if err == nil {
+		c.serveCalls(ctx)
 	}
-	defer connection.Close()
-	channel := issuerapi.NewChannel(s.clusterID, connection)
-	for frame := range receiveRequests(ctx, connection, entry.cancel) {
-		if !timeout.Stop() {
-			return
-		}
-		stopNotices := s.startPendingNotices(connection)
-		if !isReserved && s.waitForProcessor(ctx, socket.RemoteAddr()) != nil {
-			stopNotices()
-			return
-		}
-		response, isAuthenticated := s.handleRequest(ctx, channel, frame)
-		stopNotices()
-		endLogin(isAuthenticated)
-		if isAuthenticated {
-			idleTimeout = issuerapi.IdleTimeout + requestTimeout
-			s.connections.setClass(entry, classAuthenticated)
-		}
-		connection.WaitForSpace(0)
-		if connection.Send(response) != nil {
-			return
-		}
-		timeout.Reset(idleTimeout)
-	}
-}
-
-// waitForProcessor starts calls no faster than the Go scheduler runs those already started. The replica's calls
-// bypass it, and so compete with only a few others.
-func (s *service) waitForProcessor(ctx context.Context, remote net.Addr) error {
-	if err := s.callStarts.Acquire(ctx, transport.GetSource(remote)); err != nil {
-		return err
-	}
-	s.callStarts.Release()
-	return ctx.Err()
-}
-
-// receiveRequests reads during a call too, and calls cancel when the connection ends, which drops an abandoned call.
-func receiveRequests(ctx context.Context, connection *transport.Conn, cancel context.CancelFunc) <-chan []byte {
-	frames := make(chan []byte)
-	go func() {
-		defer close(frames)
-		defer cancel()
-		for {
-			frame, err := connection.ReadFrame()
-			if err != nil {
-				return
-			}
-			select {
-			case frames <- frame:
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	return frames
-}
-
-// startPendingNotices keeps a caller from repeating a slow call. No notice follows the return of stop.
-func (s *service) startPendingNotices(connection *transport.Conn) (stop func()) {
-	stopped, initialReadCount := make(chan struct{}), s.answeredReadCount.Load()
-	go func() {
-		for delay := issuerapi.BusyNoticeDelay; ; delay = issuerapi.PendingNoticeInterval {
-			select {
-			case <-time.After(delay):
-				if delay == issuerapi.BusyNoticeDelay && s.answeredReadCount.Load() == initialReadCount {
-					continue // Another issuer may reach the cluster.
-				}
-				_ = connection.Send(&wire.IssuerResponse{IsPending: true}) // The reader detects a failed connection.
-			case <-stopped:
-				return
-			}
-		}
-	}()
-	return func() { stopped <- struct{}{} }
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
@@ -14,7 +13,7 @@ import (
 // unwrapStoredKeys is unwrapDataKey for the stored versions of the data key of a namespace, or of a key's innermost
 // scope. It omits those that it cannot open; a call for that version reports why.
 func (c *call) unwrapStoredKeys(ctx context.Context, namespaceOrKey string) ([]*wire.IssuerResult, error) {
-	if err := c.authenticateCaller(pki.RoleWorkload, pki.RoleOperator); err != nil {
+	if err := c.authenticateUnwrapCaller(); err != nil {
 		return nil, err
 	}
 	name, err := operation.ParseAnyName(namespaceOrKey)

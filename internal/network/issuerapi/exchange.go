@@ -1,0 +1,197 @@
+package issuerapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
+	"github.com/rivenmoor/heptad/internal/wire"
+)
+
+// maxSessionCount bounds what a connection remembers of the issuer's sessions.
+const maxSessionCount = 1024
+
+var errUnknownCall = errors.New("the issuer has answered a call that is not in progress")
+
+// openCall is a request that awaits its response.
+type openCall struct {
+	id     uint64
+	weight int64
+	// onPending is pendingCall.onPending.
+	onPending func()
+	response  chan *wire.IssuerResponse
+}
+
+// exchange returns the response to call, once the connection is established.
+func (c *connection) exchange(ctx context.Context, call pendingCall) (*wire.IssuerResponse, error) {
+	if err := c.waitUntilEstablished(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, exchangeTimeout, errNoResponse)
+	defer cancel()
+	if err := c.endpoint.checkAdmission(ctx, c.certificates, call.admissionTime); err != nil {
+		if ctx.Err() == nil { // A new connection may reach the issuer that replaces a revoked one.
+			c.lockAndRetire()
+		}
+		return nil, err
+	}
+	request := c.buildRequest(call, c.findSession(call))
+	response, err := c.sendAndWait(ctx, request, call.onPending)
+	if response.GetFailure().GetReason() == wire.IssuerFailure_REASON_UNKNOWN_SESSION && request.Session != nil {
+		response, err = c.sendAndWait(ctx, c.buildRequest(call, nil), call.onPending)
+	}
+	if err != nil && errors.Is(context.Cause(ctx), errNoResponse) {
+		return nil, errNoResponse
+	}
+	return response, err
+}
+
+// findSession returns the name of the session that may replace the call's signature, or nil.
+func (c *connection) findSession(call pendingCall) []byte {
+	if !call.allowsSession {
+		return nil
+	}
+	name := membership.ComputeChainDigest(call.credential.Chain)
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	if !c.sessions[name] {
+		return nil
+	}
+	return name[:]
+}
+
+func (c *connection) buildRequest(call pendingCall, session []byte) *wire.IssuerRequest {
+	clusterID := &c.endpoint.caller.config.ClusterID
+	channel := NewChannel(*clusterID, c.conn)
+	request := &wire.IssuerRequest{
+		FormatVersion: wire.FormatVersion, Call: wire.Encode(call.buildMessage(channel)), ClusterId: clusterID[:],
+		Session: session,
+	}
+	if call.credential != nil && session == nil {
+		request.CallerChain = call.credential.Chain
+		request.CallerSignature = call.credential.Signer.Sign(channel.BuildCallBytes(request.Call))
+	}
+	return request
+}
+
+func (c *connection) sendAndWait(
+	ctx context.Context, request *wire.IssuerRequest, onPending func(),
+) (*wire.IssuerResponse, error) {
+	size := request.SizeVT() + maxCallIDBytes
+	if size > MaxRequestBytes {
+		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalid, size, MaxRequestBytes)
+	}
+	sent := &openCall{weight: ComputeCallWeight(size), onPending: onPending, response: make(chan *wire.IssuerResponse, 1)}
+	if err := c.acquireWindow(ctx, sent.weight); err != nil {
+		return nil, err
+	}
+	c.sendCall(sent, request)
+	select {
+	case response := <-sent.response:
+		return response, nil
+	case <-ctx.Done():
+		c.cancelCall(sent)
+		return nil, ctx.Err()
+	case <-c.lifetime.Done():
+	}
+	if len(sent.response) > 0 { // It has preceded the end.
+		return <-sent.response, nil
+	}
+	return nil, context.Cause(c.lifetime)
+}
+
+// acquireWindow waits until the connection has room for a call, or has ended.
+func (c *connection) acquireWindow(ctx context.Context, weight int64) error {
+	if c.window.TryAcquire(weight) {
+		return nil
+	}
+	waitContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.lifetime, cancel)()
+	if c.window.Acquire(waitContext, weight) == nil {
+		return nil
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return context.Cause(c.lifetime)
+}
+
+// sendCall queues requests in the order of their IDs.
+func (c *connection) sendCall(sent *openCall, request *wire.IssuerRequest) {
+	defer c.conn.Flush()
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	c.lastCallID++
+	sent.id, request.CallId = c.lastCallID, c.lastCallID
+	c.calls = append(c.calls, sent)
+	if len(c.calls) == 1 {
+		c.stallTimer.Reset(c.endpoint.getStallTimeout())
+	}
+	_ = c.conn.Queue(request) // The window bounds the queue, and the reader detects a failed connection.
+}
+
+// cancelCall has the issuer drop an abandoned call. Its weight returns with the response.
+func (c *connection) cancelCall(abandoned *openCall) {
+	defer c.conn.Flush()
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	if c.hasCallIDs {
+		_ = c.conn.Queue(&wire.IssuerRequest{FormatVersion: wire.FormatVersion, CallId: abandoned.id, CancelsCall: true})
+	}
+}
+
+// receiveResponse passes the next message to its call.
+func (c *connection) receiveResponse() error {
+	frame, err := c.conn.ReadFrame()
+	if err != nil {
+		return err
+	}
+	response := &wire.IssuerResponse{}
+	if err := wire.DecodeBounded(frame, response); err != nil {
+		return err
+	}
+	answered := c.recordResponse(response)
+	switch {
+	case answered == nil:
+		return errUnknownCall
+	case !response.IsPending:
+		c.endpoint.caller.hasAnswer.Store(true)
+		c.endpoint.caller.retries.Refill()
+		c.window.Release(answered.weight)
+		answered.response <- response
+	case answered.onPending != nil:
+		answered.onPending()
+	}
+	return nil
+}
+
+// recordResponse returns the call that response concerns, or nil. An issuer of v0.5.0 names none, and answers in order.
+func (c *connection) recordResponse(response *wire.IssuerResponse) *openCall {
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	c.hasCallIDs = c.hasCallIDs || response.CallId != 0
+	index := slices.IndexFunc(c.calls, func(sent *openCall) bool { return !c.hasCallIDs || sent.id == response.CallId })
+	if index < 0 {
+		return nil
+	}
+	answered := c.calls[index]
+	if !response.IsPending {
+		c.calls, c.hasAnswer = slices.Delete(c.calls, index, index+1), true
+	}
+	if len(response.OpenedSession) == len(wire.Digest{}) {
+		if len(c.sessions) == maxSessionCount {
+			clear(c.sessions)
+		}
+		c.sessions[wire.Digest(response.OpenedSession)] = true
+	}
+	c.endpoint.hasStalled = false
+	if len(c.calls) == 0 {
+		c.stallTimer.Stop()
+	} else {
+		c.stallTimer.Reset(stallTimeout)
+	}
+	return answered
+}
