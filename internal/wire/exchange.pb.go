@@ -1664,7 +1664,7 @@ type AnswerRow struct {
 	IsUpdate       bool   `protobuf:"varint,9,opt,name=is_update,json=isUpdate,proto3" json:"is_update,omitempty"`                // It has no statement if the update has failed.
 	QueueDelayMs   uint32 `protobuf:"varint,10,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"` // How long the row waited for the member's CPU or for a quota.
 	// If the row asked for it and the channel has had a session: the first session's company plus one in the lowest byte,
-	// and a digest of its identity in the others.
+	// with exchange.IssuerAccountFlag, and a digest of its identity in the others.
 	Account       uint64 `protobuf:"fixed64,11,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

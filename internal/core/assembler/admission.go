@@ -62,11 +62,13 @@ type classQueue struct {
 
 // flowKey names a company's flow, with an account that account's, and with a route also that host's.
 type flowKey struct {
-	queue      queueIndex
-	company    int
-	hasAccount bool
-	account    exchange.Account
-	route      uint32
+	queue   queueIndex
+	company int
+	// isOwnIssuer gives the company's issuers a flow beside that of its hosts, whose fetches and logins wait for them.
+	isOwnIssuer bool
+	hasAccount  bool
+	account     exchange.Account
+	route       uint32
 }
 
 // flow is a node of the tree in which companies, their accounts and their hosts take turns.
@@ -112,6 +114,7 @@ func (r *request) admit() {
 		queue.busyTime = g.now
 	}
 	key := flowKey{queue: r.queue, company: r.host.account.GetCompany()}
+	key.isOwnIssuer = key.company == g.config.Company && r.host.account&exchange.IssuerAccountFlag != 0
 	r.flow = g.findOrAddFlow(key, nil)
 	key.hasAccount, key.account = true, r.host.account
 	r.flow = g.findOrAddFlow(key, r.flow)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/core/service"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -99,6 +100,9 @@ func (c *Channel) joinAccount(identity *membership.Identity, now time.Time) erro
 	c.state, c.useTime, c.strangerQuota = channelAuthenticated, s.getUptime(now), nil
 	c.account, c.isReserved, c.holder = owner, isReserved, identity
 	c.accountDigest = exchange.ComputeAccount(identity.Member, identity.ID)
+	if identity.Role == pki.RoleIssuer {
+		c.accountDigest |= exchange.IssuerAccountFlag
+	}
 	return nil
 }
 

@@ -89,7 +89,7 @@ type endpointAnswer struct {
 	err           error
 }
 
-// NewCaller returns a Caller that keeps one connection to each issuer that it has needed, until that is idle for IdleTimeout.
+// NewCaller returns a Caller that connects to an issuer on demand, and keeps that one connection.
 func NewCaller(settings Config) *Caller {
 	c := &Caller{config: settings}
 	c.retries = retry.NewBudget(retry.Backoff{MinDelay: minRetryInterval, MaxDelay: maxRetryInterval})

@@ -43,6 +43,8 @@ type connection struct {
 	endpoint *endpoint
 	// members is the list under which the issuer's chain is verified.
 	members *membership.MemberList
+	// isNewHost subjects the connection to the issuer's pacing of logins, until the first response.
+	isNewHost bool
 	// lifetime has a connectionError as its cause.
 	lifetime context.Context
 	end      context.CancelCauseFunc
@@ -71,15 +73,19 @@ type connection struct {
 // startConnection requires e.mutex.
 func (e *endpoint) startConnection(members *membership.MemberList, isNewHost bool) *connection {
 	c := &connection{
-		endpoint: e, members: members, established: make(chan struct{}), window: semaphore.NewWeighted(CallWindowBytes),
-		sessions: map[wire.Digest]bool{},
+		endpoint:    e,
+		members:     members,
+		isNewHost:   isNewHost,
+		established: make(chan struct{}),
+		window:      semaphore.NewWeighted(CallWindowBytes),
+		sessions:    map[wire.Digest]bool{},
 	}
 	c.lifetime, c.end = context.WithCancelCause(context.Background())
 	c.untilStall, c.markStalled = context.WithCancel(context.Background())
 	c.stallTimer = time.AfterFunc(e.getStallTimeout(), c.handleStall)
 	c.idleTimer = time.AfterFunc(IdleTimeout, c.lockAndRetire)
 	go func() {
-		err := c.dialAndReceive(isNewHost)
+		err := c.dialAndReceive()
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
 		c.retire()
@@ -99,10 +105,10 @@ func (e *endpoint) getStallTimeout() time.Duration {
 }
 
 // dialAndReceive returns the cause of the connection's end.
-func (c *connection) dialAndReceive(isNewHost bool) error {
+func (c *connection) dialAndReceive() error {
 	e := c.endpoint
 	timeout := time.AfterFunc(exchangeTimeout, func() { c.end(connectionError{errNoResponse}) })
-	conn, err := e.dialIssuer(c.lifetime, c.members, isNewHost, func() {
+	conn, err := e.dialIssuer(c.lifetime, c.members, c.isNewHost, func() {
 		timeout.Reset(exchangeTimeout)
 		e.mutex.Lock()
 		defer e.mutex.Unlock()
@@ -198,12 +204,13 @@ func (c *connection) lockAndRetire() {
 	c.retire()
 }
 
-// release ends a use. A connection without a response is not kept, since it may hold a slot for logins at the issuer.
+// release ends a use. An abandoned dial continues, since the next call would repeat its handshake, unless it would
+// hold a slot for new hosts at the issuer.
 func (c *connection) release() {
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
 	c.userCount--
-	if c.endpoint.current == c && c.hasAnswer {
+	if c.endpoint.current == c && (c.hasAnswer || !c.isNewHost) {
 		c.idleTimer.Reset(IdleTimeout)
 	} else if c.userCount == 0 {
 		c.retire()

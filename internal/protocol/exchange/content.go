@@ -64,5 +64,8 @@ func ComputeAccount(company int, id string) Account {
 	return Account(binary.BigEndian.Uint64(digest[:])<<8 | uint64(company+1))
 }
 
+// IssuerAccountFlag is set in the account of an issuer.
+const IssuerAccountFlag Account = 0x80
+
 // GetCompany returns a member index, or -1 for no account.
-func (a Account) GetCompany() int { return int(uint8(a)) - 1 }
+func (a Account) GetCompany() int { return int(uint8(a&^IssuerAccountFlag)) - 1 }
