@@ -76,10 +76,23 @@ type pendingCall struct {
 	admissionTime time.Time
 	// isDenialLocal reports that a denial depends on one issuer's files, so that another may serve the call.
 	isDenialLocal bool
+	// loginSigner is the key that a login has certified.
+	loginSigner signature.Signer
 	// allowsSession lets the session of credential on a connection replace its signature (D2).
 	allowsSession bool
 	// onPending, if not nil, is called for each pending notice.
 	onPending func()
+}
+
+// getSessionKey returns the public key that the call proves if it opens a session, or nil.
+func (c *pendingCall) getSessionKey() []byte {
+	switch {
+	case c.allowsSession:
+		return c.credential.Signer.GetPublicKey()
+	case c.loginSigner != nil:
+		return c.loginSigner.GetPublicKey()
+	}
+	return nil
 }
 
 // endpointAnswer is the outcome of a call at one issuer.

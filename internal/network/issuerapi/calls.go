@@ -97,7 +97,8 @@ func (c *Caller) LogIn(ctx context.Context, jwt, role string, signer signature.S
 	if err := CheckJWTSize(len(jwt)); err != nil {
 		return Certified{}, err
 	}
-	certified, err := c.certifyKey(ctx, pendingCall{admissionTime: time.Now()}, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
+	call := pendingCall{admissionTime: time.Now(), loginSigner: signer}
+	certified, err := c.certifyKey(ctx, call, signer, func(request *wire.CertificateRequest) *wire.IssuerCall {
 		login := &wire.LoginCall{Jwt: []byte(jwt), Role: []byte(role), Request: request}
 		return &wire.IssuerCall{Kind: &wire.IssuerCall_Login{Login: login}}
 	})

@@ -63,8 +63,8 @@ type connection struct {
 	// calls holds those that await their response, abandoned ones included, by ascending ID.
 	calls      []*openCall
 	lastCallID uint64
-	// sessions holds the callers for which the issuer has opened one (D2).
-	sessions map[wire.Digest]bool
+	// sessionKeys has the public key that has opened each session (D2). A chain is public, so no other key may use it.
+	sessionKeys map[wire.Digest][]byte
 	// wasQueued reports a queue notice, hasAnswer a response, and hasCallIDs a message with a call ID.
 	wasQueued, hasAnswer, hasCallIDs bool
 	stallTimer, idleTimer            *time.Timer
@@ -78,7 +78,7 @@ func (e *endpoint) startConnection(members *membership.MemberList, isNewHost boo
 		isNewHost:   isNewHost,
 		established: make(chan struct{}),
 		window:      semaphore.NewWeighted(CallWindowBytes),
-		sessions:    map[wire.Digest]bool{},
+		sessionKeys: map[wire.Digest][]byte{},
 	}
 	c.lifetime, c.end = context.WithCancelCause(context.Background())
 	c.untilStall, c.markStalled = context.WithCancel(context.Background())

@@ -1,6 +1,7 @@
 package issuerapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,11 +18,10 @@ var errUnknownCall = errors.New("the issuer has answered a call that is not in p
 
 // openCall is a request that awaits its response.
 type openCall struct {
-	id     uint64
-	weight int64
-	// onPending is pendingCall.onPending.
-	onPending func()
-	response  chan *wire.IssuerResponse
+	id       uint64
+	weight   int64
+	call     *pendingCall
+	response chan *wire.IssuerResponse
 }
 
 // exchange returns the response to call, once the connection is established.
@@ -38,9 +38,9 @@ func (c *connection) exchange(ctx context.Context, call pendingCall) (*wire.Issu
 		return nil, err
 	}
 	request := c.buildRequest(call, c.findSession(call))
-	response, err := c.sendAndWait(ctx, request, call.onPending)
+	response, err := c.sendAndWait(ctx, request, &call)
 	if response.GetFailure().GetReason() == wire.IssuerFailure_REASON_UNKNOWN_SESSION && request.Session != nil {
-		response, err = c.sendAndWait(ctx, c.buildRequest(call, nil), call.onPending)
+		response, err = c.sendAndWait(ctx, c.buildRequest(call, nil), &call)
 	}
 	if err != nil && errors.Is(context.Cause(ctx), errNoResponse) {
 		return nil, errNoResponse
@@ -56,7 +56,7 @@ func (c *connection) findSession(call pendingCall) []byte {
 	name := membership.ComputeChainDigest(call.credential.Chain)
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()
-	if !c.sessions[name] {
+	if key, isOpen := c.sessionKeys[name]; !isOpen || !bytes.Equal(key, call.getSessionKey()) {
 		return nil
 	}
 	return name[:]
@@ -77,13 +77,13 @@ func (c *connection) buildRequest(call pendingCall, session []byte) *wire.Issuer
 }
 
 func (c *connection) sendAndWait(
-	ctx context.Context, request *wire.IssuerRequest, onPending func(),
+	ctx context.Context, request *wire.IssuerRequest, call *pendingCall,
 ) (*wire.IssuerResponse, error) {
 	size := request.SizeVT() + maxCallIDBytes
 	if size > MaxRequestBytes {
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalid, size, MaxRequestBytes)
 	}
-	sent := &openCall{weight: ComputeCallWeight(size), onPending: onPending, response: make(chan *wire.IssuerResponse, 1)}
+	sent := &openCall{weight: ComputeCallWeight(size), call: call, response: make(chan *wire.IssuerResponse, 1)}
 	if err := c.acquireWindow(ctx, sent.weight); err != nil {
 		return nil, err
 	}
@@ -162,8 +162,8 @@ func (c *connection) receiveResponse() error {
 		c.endpoint.caller.retries.Refill()
 		c.window.Release(answered.weight)
 		answered.response <- response
-	case answered.onPending != nil:
-		answered.onPending()
+	case answered.call.onPending != nil:
+		answered.call.onPending()
 	}
 	return nil
 }
@@ -182,10 +182,10 @@ func (c *connection) recordResponse(response *wire.IssuerResponse) *openCall {
 		c.calls, c.hasAnswer = slices.Delete(c.calls, index, index+1), true
 	}
 	if len(response.OpenedSession) == len(wire.Digest{}) {
-		if len(c.sessions) == maxSessionCount {
-			clear(c.sessions)
+		if len(c.sessionKeys) == maxSessionCount {
+			clear(c.sessionKeys)
 		}
-		c.sessions[wire.Digest(response.OpenedSession)] = true
+		c.sessionKeys[wire.Digest(response.OpenedSession)] = answered.call.getSessionKey()
 	}
 	c.endpoint.hasStalled = false
 	if len(c.calls) == 0 {

@@ -136,6 +136,8 @@ func TestD2SessionReplacesSignaturesButNoRead(t *testing.T) {
 	require.GreaterOrEqual(t, readCount.Load(), int64(callCount))
 	require.Less(t, signer.count.Load(), int64(callCount/4))
 
+	impostor := membership.Credential{Chain: certified.Chain, Signer: f.generateSigner()}
+	require.ErrorIs(t, f.fetchAbsentKey(t.Context(), impostor, 1), issuerapi.ErrDenied, "it shares only the connection")
 	isRevoked.Store(true)
 	require.ErrorIs(t, f.fetchAbsentKey(t.Context(), certified.Credential, 1), issuerapi.ErrDenied)
 	isRevoked.Store(false)
