@@ -100,9 +100,13 @@ func (e *executor) saveAuditChains() (batches []audit.Batch) {
 // auditOperations records a transaction that succeeded, for the companies of the signer, of each
 // namespace and of each principal.
 func (e *executor) auditOperations(operations []*wire.Operation, results []*wire.OperationResult) {
+	for _, entry := range e.escrowEntries {
+		e.appendClusterEntry(entry)
+	}
 	signerCompany := e.getCompanyName(e.signer.Member)
 	for index, step := range operations {
-		if results[index].IsUnchanged || step.GetCondition() != nil || step.GetSpendToken() != nil {
+		hasNoEntry := step.GetCondition() != nil || step.GetSpendToken() != nil || step.GetEscrow() != nil
+		if results[index].IsUnchanged || hasNoEntry {
 			continue
 		}
 		entry := &e.auditEntry

@@ -64,6 +64,7 @@ type executor struct {
 	digests    *digestCache
 	writes     *meteredBatch
 	chains     *membership.ChainCache
+	genesis    *membership.Genesis
 	parameters *wire.Parameters
 	// versionFloor is below every new version number (C5).
 	versionFloor uint64
@@ -139,6 +140,7 @@ func (m *Machine) newExecutor(epoch *membership.Epoch, chains *membership.ChainC
 		executionMemory: &m.memory,
 		writes:          writes,
 		chains:          chains,
+		genesis:         m.genesis,
 		parameters:      m.genesis.Message.Parameters,
 		versionFloor:    m.genesis.Restore.GetNumberFloor(),
 		epoch:           epoch,

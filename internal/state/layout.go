@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/state/escrowtable"
 )
 
 // The first byte of a stored key names its table. Names contain no NUL, so a NUL ends them, and
@@ -39,6 +40,10 @@ const (
 	tableDiscard       = 'x' // key, last version: DiscardRecord
 	tableCompany       = 'y' // company: CompanyRecord
 	tableExpired       = 'z' // as tableTimer: an expiry timer that has fired, while its version stays expired
+
+	// Package escrowtable defines the keys of these.
+	tableEscrowSecret  = escrowtable.SecretPrefix  // 'E'
+	tableEscrowRequest = escrowtable.RequestPrefix // 'Q'
 
 	// firstCompanyTimerTable plus a member's index is as tableTimer, for that company's keys and scopes.
 	firstCompanyTimerTable = 0x80

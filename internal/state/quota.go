@@ -204,7 +204,7 @@ func computeRecordWork(key, value []byte) int64 {
 	}
 	switch table {
 	case tableKey, tableVersion, tableBlob, tableWraps, tableDataKey, tableTimer, tablePurge, tableDiscard,
-		tableWorkload, tableSpentToken, tableDeferredTimer, tableGrantee:
+		tableWorkload, tableSpentToken, tableDeferredTimer, tableGrantee, tableEscrowSecret, tableEscrowRequest:
 		return 1 + int64(len(key)+len(value))/recordBytesPerWork
 	default:
 		return 0

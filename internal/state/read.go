@@ -284,6 +284,8 @@ func (q *queryEvaluator) evaluateQuery(query *wire.Query) *wire.QueryResult {
 		return q.listHolds(kind.HoldList)
 	case *wire.Query_WorkloadList:
 		return q.listWorkloads(kind.WorkloadList)
+	case *wire.Query_Escrow:
+		return q.readEscrow(kind.Escrow)
 	case *wire.Query_Audit:
 		return q.readAuditAnchor(kind.Audit)
 	default:

@@ -8,6 +8,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/state/escrowtable"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -62,6 +63,7 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 			return true
 		})
 	}
+	escrowtable.DeleteRequests(escrowStore{&e.recordReader, e.writes})
 	if restore.Plan.NeedsConfirmations() {
 		e.restoreTrust(restore, summary.Epoch)
 	} else {

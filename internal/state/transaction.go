@@ -10,7 +10,9 @@ import (
 
 // transactionState is the part of an executor that each transaction starts empty.
 type transactionState struct {
-	selectedVersionCount, removedVersionCount int
+	operationCount, selectedVersionCount, removedVersionCount int
+	// escrowEntries are the audit entries of an escrow operation.
+	escrowEntries []*wire.AuditEntry
 	// initialUseCount is the length of dataKeyUses before the transaction.
 	initialUseCount int
 	// changedNamespace has changes of grants and blocks that are not saved yet.
@@ -52,7 +54,7 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		return &wire.Result{Code: wire.Code_CODE_RATE_LIMITED}
 	}
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
-	e.transactionState = transactionState{initialUseCount: len(e.dataKeyUses)}
+	e.transactionState = transactionState{operationCount: len(operations), initialUseCount: len(e.dataKeyUses)}
 	installCount := len(e.installedKeys)
 	savepoint := e.writes.batch.GetSavepoint()
 	for len(e.operationResults) < len(operations) {
@@ -145,6 +147,8 @@ func (e *executor) executeOperation(entry *wire.Operation, result *wire.Operatio
 		return e.executeConfirmTrust(kind.ConfirmTrust)
 	case *wire.Operation_SpendToken:
 		return e.executeSpendToken(kind.SpendToken, result)
+	case *wire.Operation_Escrow:
+		return e.executeEscrow(kind.Escrow, result)
 	default:
 		return wire.Code_CODE_INVALID
 	}

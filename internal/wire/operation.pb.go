@@ -218,6 +218,7 @@ type Operation struct {
 	//	*Operation_RegisterWorkload
 	//	*Operation_SpendToken
 	//	*Operation_ConfirmTrust
+	//	*Operation_Escrow
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -440,6 +441,15 @@ func (x *Operation) GetConfirmTrust() *ConfirmTrust {
 	return nil
 }
 
+func (x *Operation) GetEscrow() *EscrowOperation {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_Escrow); ok {
+			return x.Escrow
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -529,6 +539,10 @@ type Operation_ConfirmTrust struct {
 	ConfirmTrust *ConfirmTrust `protobuf:"bytes,81,opt,name=confirm_trust,json=confirmTrust,proto3,oneof"` // Needs an operator, and the signature of its root.
 }
 
+type Operation_Escrow struct {
+	Escrow *EscrowOperation `protobuf:"bytes,110,opt,name=escrow,proto3,oneof"`
+}
+
 func (*Operation_Put) isOperation_Kind() {}
 
 func (*Operation_Delete) isOperation_Kind() {}
@@ -568,6 +582,8 @@ func (*Operation_RegisterWorkload) isOperation_Kind() {}
 func (*Operation_SpendToken) isOperation_Kind() {}
 
 func (*Operation_ConfirmTrust) isOperation_Kind() {}
+
+func (*Operation_Escrow) isOperation_Kind() {}
 
 // Put adds a version. Version numbers start at 1 and are never reused, even after a purge.
 type Put struct {
@@ -2572,11 +2588,11 @@ var File_heptad_v1_operation_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\n" +
-	"\x19heptad/v1/operation.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/trust.proto\"C\n" +
+	"\x19heptad/v1/operation.proto\x12\theptad.v1\x1a\x16heptad/v1/escrow.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/trust.proto\"C\n" +
 	"\vTransaction\x124\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x14.heptad.v1.OperationR\n" +
-	"operations\"\xbd\t\n" +
+	"operations\"\xf3\t\n" +
 	"\tOperation\x12\"\n" +
 	"\x03put\x18\x01 \x01(\v2\x0e.heptad.v1.PutH\x00R\x03put\x125\n" +
 	"\x06delete\x18\x02 \x01(\v2\x1b.heptad.v1.VersionSelectionH\x00R\x06delete\x129\n" +
@@ -2599,7 +2615,8 @@ const file_heptad_v1_operation_proto_rawDesc = "" +
 	"\x11register_workload\x18\x10 \x01(\v2\x1b.heptad.v1.RegisterWorkloadH\x00R\x10registerWorkload\x128\n" +
 	"\vspend_token\x18\x11 \x01(\v2\x15.heptad.v1.SpendTokenH\x00R\n" +
 	"spendToken\x12>\n" +
-	"\rconfirm_trust\x18Q \x01(\v2\x17.heptad.v1.ConfirmTrustH\x00R\fconfirmTrustB\x06\n" +
+	"\rconfirm_trust\x18Q \x01(\v2\x17.heptad.v1.ConfirmTrustH\x00R\fconfirmTrust\x124\n" +
+	"\x06escrow\x18n \x01(\v2\x1a.heptad.v1.EscrowOperationH\x00R\x06escrowB\x06\n" +
 	"\x04kind\"\xaf\x03\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1e\n" +
@@ -2838,10 +2855,11 @@ var file_heptad_v1_operation_proto_goTypes = []any{
 	(*Suspend)(nil),             // 29: heptad.v1.Suspend
 	(*RequestRotation)(nil),     // 30: heptad.v1.RequestRotation
 	(*ConfirmTrust)(nil),        // 31: heptad.v1.ConfirmTrust
-	(*WrappingKey)(nil),         // 32: heptad.v1.WrappingKey
-	(*Approve)(nil),             // 33: heptad.v1.Approve
-	(*PendingApproval)(nil),     // 34: heptad.v1.PendingApproval
-	(*CertificateChain)(nil),    // 35: heptad.v1.CertificateChain
+	(*EscrowOperation)(nil),     // 32: heptad.v1.EscrowOperation
+	(*WrappingKey)(nil),         // 33: heptad.v1.WrappingKey
+	(*Approve)(nil),             // 34: heptad.v1.Approve
+	(*PendingApproval)(nil),     // 35: heptad.v1.PendingApproval
+	(*CertificateChain)(nil),    // 36: heptad.v1.CertificateChain
 }
 var file_heptad_v1_operation_proto_depIdxs = []int32{
 	2,  // 0: heptad.v1.Transaction.operations:type_name -> heptad.v1.Operation
@@ -2865,29 +2883,30 @@ var file_heptad_v1_operation_proto_depIdxs = []int32{
 	23, // 18: heptad.v1.Operation.register_workload:type_name -> heptad.v1.RegisterWorkload
 	24, // 19: heptad.v1.Operation.spend_token:type_name -> heptad.v1.SpendToken
 	31, // 20: heptad.v1.Operation.confirm_trust:type_name -> heptad.v1.ConfirmTrust
-	6,  // 21: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
-	9,  // 22: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
-	13, // 23: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
-	17, // 24: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
-	17, // 25: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
-	17, // 26: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	19, // 27: heptad.v1.InstallDataKey.fallbacks:type_name -> heptad.v1.FallbackInstall
-	17, // 28: heptad.v1.FallbackInstall.wraps:type_name -> heptad.v1.KeyWrap
-	17, // 29: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
-	32, // 30: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
-	32, // 31: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
-	27, // 32: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
-	28, // 33: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
-	29, // 34: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
-	30, // 35: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
-	33, // 36: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
-	34, // 37: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
-	35, // 38: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	32, // 21: heptad.v1.Operation.escrow:type_name -> heptad.v1.EscrowOperation
+	6,  // 22: heptad.v1.UpdateMetadata.set_custom_metadata:type_name -> heptad.v1.MetadataEntry
+	9,  // 23: heptad.v1.Condition.expected_change:type_name -> heptad.v1.LastChange
+	13, // 24: heptad.v1.SetGrant.grant:type_name -> heptad.v1.Grant
+	17, // 25: heptad.v1.SetGrant.wraps:type_name -> heptad.v1.KeyWrap
+	17, // 26: heptad.v1.SetBlock.wraps:type_name -> heptad.v1.KeyWrap
+	17, // 27: heptad.v1.InstallDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	19, // 28: heptad.v1.InstallDataKey.fallbacks:type_name -> heptad.v1.FallbackInstall
+	17, // 29: heptad.v1.FallbackInstall.wraps:type_name -> heptad.v1.KeyWrap
+	17, // 30: heptad.v1.RepairWraps.wraps:type_name -> heptad.v1.KeyWrap
+	33, // 31: heptad.v1.PublishWrappingKeys.issuer_key:type_name -> heptad.v1.WrappingKey
+	33, // 32: heptad.v1.PublishWrappingKeys.recovery_key:type_name -> heptad.v1.WrappingKey
+	27, // 33: heptad.v1.MembershipCommand.install_keys:type_name -> heptad.v1.InstallKeys
+	28, // 34: heptad.v1.MembershipCommand.revoke_key:type_name -> heptad.v1.RevokeKey
+	29, // 35: heptad.v1.MembershipCommand.suspend:type_name -> heptad.v1.Suspend
+	30, // 36: heptad.v1.MembershipCommand.request_rotation:type_name -> heptad.v1.RequestRotation
+	34, // 37: heptad.v1.MembershipCommand.approve:type_name -> heptad.v1.Approve
+	35, // 38: heptad.v1.MembershipCommand.withdraw:type_name -> heptad.v1.PendingApproval
+	36, // 39: heptad.v1.InstallKeys.standby_chain:type_name -> heptad.v1.CertificateChain
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_operation_proto_init() }
@@ -2895,6 +2914,7 @@ func file_heptad_v1_operation_proto_init() {
 	if File_heptad_v1_operation_proto != nil {
 		return
 	}
+	file_heptad_v1_escrow_proto_init()
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
 	file_heptad_v1_trust_proto_init()
@@ -2919,6 +2939,7 @@ func file_heptad_v1_operation_proto_init() {
 		(*Operation_RegisterWorkload)(nil),
 		(*Operation_SpendToken)(nil),
 		(*Operation_ConfirmTrust)(nil),
+		(*Operation_Escrow)(nil),
 	}
 	file_heptad_v1_operation_proto_msgTypes[2].OneofWrappers = []any{}
 	file_heptad_v1_operation_proto_msgTypes[3].OneofWrappers = []any{}

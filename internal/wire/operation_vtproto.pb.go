@@ -242,6 +242,15 @@ func (m *Operation_ConfirmTrust) CloneVT() isOperation_Kind {
 	return r
 }
 
+func (m *Operation_Escrow) CloneVT() isOperation_Kind {
+	if m == nil {
+		return (*Operation_Escrow)(nil)
+	}
+	r := new(Operation_Escrow)
+	r.Escrow = m.Escrow.CloneVT()
+	return r
+}
+
 func (m *Put) CloneVT() *Put {
 	if m == nil {
 		return (*Put)(nil)
@@ -1542,6 +1551,31 @@ func (this *Operation_DeleteScope) EqualVT(thatIface isOperation_Kind) bool {
 		}
 		if q == nil {
 			q = &DeleteScope{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Operation_Escrow) EqualVT(thatIface isOperation_Kind) bool {
+	that, ok := thatIface.(*Operation_Escrow)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Escrow, that.Escrow; p != q {
+		if p == nil {
+			p = &EscrowOperation{}
+		}
+		if q == nil {
+			q = &EscrowOperation{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3090,6 +3124,27 @@ func (m *Operation_DeleteScope) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xaa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Operation_Escrow) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Operation_Escrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Escrow != nil {
+		size, err := m.Escrow.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	return len(dAtA) - i, nil
 }
@@ -5186,6 +5241,18 @@ func (m *Operation_DeleteScope) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Operation_Escrow) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Escrow != nil {
+		l = m.Escrow.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Put) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6851,6 +6918,47 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Operation_DeleteScope{DeleteScope: v}
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_Escrow); ok {
+				if err := oneof.Escrow.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EscrowOperation{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_Escrow{Escrow: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -12054,6 +12162,47 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Operation_DeleteScope{DeleteScope: v}
+			}
+			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Operation_Escrow); ok {
+				if err := oneof.Escrow.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EscrowOperation{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Operation_Escrow{Escrow: v}
 			}
 			iNdEx = postIndex
 		default:

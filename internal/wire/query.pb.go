@@ -165,6 +165,7 @@ type Query struct {
 	//	*Query_Audit
 	//	*Query_WorkloadList
 	//	*Query_HoldList
+	//	*Query_Escrow
 	Kind isQuery_Kind `protobuf_oneof:"kind"`
 	// If present, the query is evaluated in the state of that block instead (R9).
 	Point         *LogPoint `protobuf:"bytes,60,opt,name=point,proto3" json:"point,omitempty"`
@@ -416,6 +417,15 @@ func (x *Query) GetHoldList() *HoldListQuery {
 	return nil
 }
 
+func (x *Query) GetEscrow() *EscrowQuery {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Escrow); ok {
+			return x.Escrow
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetPoint() *LogPoint {
 	if x != nil {
 		return x.Point
@@ -525,6 +535,10 @@ type Query_HoldList struct {
 	HoldList *HoldListQuery `protobuf:"bytes,81,opt,name=hold_list,json=holdList,proto3,oneof"`
 }
 
+type Query_Escrow struct {
+	Escrow *EscrowQuery `protobuf:"bytes,110,opt,name=escrow,proto3,oneof"`
+}
+
 func (*Query_Get) isQuery_Kind() {}
 
 func (*Query_MultiGet) isQuery_Kind() {}
@@ -570,6 +584,8 @@ func (*Query_Audit) isQuery_Kind() {}
 func (*Query_WorkloadList) isQuery_Kind() {}
 
 func (*Query_HoldList) isQuery_Kind() {}
+
+func (*Query_Escrow) isQuery_Kind() {}
 
 // LogPoint names a block that q replicas have executed. A query gets CODE_INVALID before that block,
 // and CODE_CURSOR_TOO_OLD once log time is 1.5 s past time_ns or the reader's access has ended.
@@ -664,6 +680,7 @@ type QueryResult struct {
 	DataKeyVersions    []uint64               `protobuf:"varint,50,rep,packed,name=data_key_versions,json=dataKeyVersions,proto3" json:"data_key_versions,omitempty"` // Ascending. A page of MaxPageCount may have a successor.
 	Workloads          []*Workload            `protobuf:"bytes,42,rep,name=workloads,proto3" json:"workloads,omitempty"`                                              // With list, of which only next_after is set.
 	HoldList           *HoldList              `protobuf:"bytes,81,opt,name=hold_list,json=holdList,proto3" json:"hold_list,omitempty"`
+	Escrow             *EscrowResult          `protobuf:"bytes,110,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	ScopeGrants        []*ScopeGrants         `protobuf:"bytes,100,rep,name=scope_grants,json=scopeGrants,proto3" json:"scope_grants,omitempty"` // With list, of which only next_after is set.
 	Permissions        uint32                 `protobuf:"varint,101,opt,name=permissions,proto3" json:"permissions,omitempty"`                   // As in TrustChange.
 	// For a query of data keys that names a key: its innermost scope, as in VersionMetadata.
@@ -874,6 +891,13 @@ func (x *QueryResult) GetWorkloads() []*Workload {
 func (x *QueryResult) GetHoldList() *HoldList {
 	if x != nil {
 		return x.HoldList
+	}
+	return nil
+}
+
+func (x *QueryResult) GetEscrow() *EscrowResult {
+	if x != nil {
+		return x.Escrow
 	}
 	return nil
 }
@@ -3746,8 +3770,7 @@ var File_heptad_v1_query_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\x1a\x15heptad/v1/trust.proto\"\xe8\n" +
-	"\n" +
+	"\x15heptad/v1/query.proto\x12\theptad.v1\x1a\x15heptad/v1/audit.proto\x1a\x16heptad/v1/escrow.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/quota.proto\x1a\x15heptad/v1/trust.proto\"\x9a\v\n" +
 	"\x05Query\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.heptad.v1.GetQueryH\x00R\x03get\x127\n" +
 	"\tmulti_get\x18\x02 \x01(\v2\x18.heptad.v1.MultiGetQueryH\x00R\bmultiGet\x126\n" +
@@ -3775,13 +3798,14 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\x05quota\x18( \x01(\v2\x15.heptad.v1.QuotaQueryH\x00R\x05quota\x12-\n" +
 	"\x05audit\x18) \x01(\v2\x15.heptad.v1.AuditQueryH\x00R\x05audit\x12C\n" +
 	"\rworkload_list\x18* \x01(\v2\x1c.heptad.v1.WorkloadListQueryH\x00R\fworkloadList\x127\n" +
-	"\thold_list\x18Q \x01(\v2\x18.heptad.v1.HoldListQueryH\x00R\bholdList\x12)\n" +
+	"\thold_list\x18Q \x01(\v2\x18.heptad.v1.HoldListQueryH\x00R\bholdList\x120\n" +
+	"\x06escrow\x18n \x01(\v2\x16.heptad.v1.EscrowQueryH\x00R\x06escrow\x12)\n" +
 	"\x05point\x18< \x01(\v2\x13.heptad.v1.LogPointR\x05pointB\x06\n" +
 	"\x04kind\"\\\n" +
 	"\bLogPoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ns\x18\x02 \x01(\x03R\x06timeNs\x12\x1b\n" +
-	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xce\n" +
+	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\"\xff\n" +
 	"\n" +
 	"\vQueryResult\x12#\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x0f.heptad.v1.CodeR\x04code\x12)\n" +
@@ -3811,7 +3835,8 @@ const file_heptad_v1_query_proto_rawDesc = "" +
 	"\fwrap_digests\x18\x11 \x03(\fR\vwrapDigests\x12*\n" +
 	"\x11data_key_versions\x182 \x03(\x04R\x0fdataKeyVersions\x121\n" +
 	"\tworkloads\x18* \x03(\v2\x13.heptad.v1.WorkloadR\tworkloads\x120\n" +
-	"\thold_list\x18Q \x01(\v2\x13.heptad.v1.HoldListR\bholdList\x129\n" +
+	"\thold_list\x18Q \x01(\v2\x13.heptad.v1.HoldListR\bholdList\x12/\n" +
+	"\x06escrow\x18n \x01(\v2\x17.heptad.v1.EscrowResultR\x06escrow\x129\n" +
 	"\fscope_grants\x18d \x03(\v2\x16.heptad.v1.ScopeGrantsR\vscopeGrants\x12 \n" +
 	"\vpermissions\x18e \x01(\rR\vpermissions\x12!\n" +
 	"\fscope_length\x18f \x01(\rR\vscopeLength\x12\x1d\n" +
@@ -4136,17 +4161,19 @@ var file_heptad_v1_query_proto_goTypes = []any{
 	(*QuotaQuery)(nil),         // 46: heptad.v1.QuotaQuery
 	(*AuditQuery)(nil),         // 47: heptad.v1.AuditQuery
 	(*HoldListQuery)(nil),      // 48: heptad.v1.HoldListQuery
-	(Code)(0),                  // 49: heptad.v1.Code
-	(*QuotaStatus)(nil),        // 50: heptad.v1.QuotaStatus
-	(*AuditAnchor)(nil),        // 51: heptad.v1.AuditAnchor
-	(*HoldList)(nil),           // 52: heptad.v1.HoldList
-	(*MetadataEntry)(nil),      // 53: heptad.v1.MetadataEntry
-	(*Grant)(nil),              // 54: heptad.v1.Grant
-	(*WrappingKey)(nil),        // 55: heptad.v1.WrappingKey
-	(*RootSigned)(nil),         // 56: heptad.v1.RootSigned
-	(*KeyWrap)(nil),            // 57: heptad.v1.KeyWrap
-	(*CertificateChain)(nil),   // 58: heptad.v1.CertificateChain
-	(*PendingApproval)(nil),    // 59: heptad.v1.PendingApproval
+	(*EscrowQuery)(nil),        // 49: heptad.v1.EscrowQuery
+	(Code)(0),                  // 50: heptad.v1.Code
+	(*QuotaStatus)(nil),        // 51: heptad.v1.QuotaStatus
+	(*AuditAnchor)(nil),        // 52: heptad.v1.AuditAnchor
+	(*HoldList)(nil),           // 53: heptad.v1.HoldList
+	(*EscrowResult)(nil),       // 54: heptad.v1.EscrowResult
+	(*MetadataEntry)(nil),      // 55: heptad.v1.MetadataEntry
+	(*Grant)(nil),              // 56: heptad.v1.Grant
+	(*WrappingKey)(nil),        // 57: heptad.v1.WrappingKey
+	(*RootSigned)(nil),         // 58: heptad.v1.RootSigned
+	(*KeyWrap)(nil),            // 59: heptad.v1.KeyWrap
+	(*CertificateChain)(nil),   // 60: heptad.v1.CertificateChain
+	(*PendingApproval)(nil),    // 61: heptad.v1.PendingApproval
 }
 var file_heptad_v1_query_proto_depIdxs = []int32{
 	6,  // 0: heptad.v1.Query.get:type_name -> heptad.v1.GetQuery
@@ -4172,57 +4199,59 @@ var file_heptad_v1_query_proto_depIdxs = []int32{
 	47, // 20: heptad.v1.Query.audit:type_name -> heptad.v1.AuditQuery
 	43, // 21: heptad.v1.Query.workload_list:type_name -> heptad.v1.WorkloadListQuery
 	48, // 22: heptad.v1.Query.hold_list:type_name -> heptad.v1.HoldListQuery
-	3,  // 23: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
-	49, // 24: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
-	9,  // 25: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
-	9,  // 26: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
-	11, // 27: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
-	17, // 28: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
-	21, // 29: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
-	23, // 30: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	30, // 31: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
-	33, // 32: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
-	36, // 33: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
-	40, // 34: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
-	28, // 35: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
-	3,  // 36: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
-	50, // 37: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
-	51, // 38: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
-	33, // 39: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
-	44, // 40: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
-	52, // 41: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
-	15, // 42: heptad.v1.QueryResult.scope_grants:type_name -> heptad.v1.ScopeGrants
-	6,  // 43: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
-	0,  // 44: heptad.v1.VersionMetadata.undelete_access:type_name -> heptad.v1.UndeleteAccess
-	49, // 45: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
-	8,  // 46: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
-	53, // 47: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	53, // 48: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
-	8,  // 49: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
-	45, // 50: heptad.v1.KeyMetadata.deleted_version_expiries:type_name -> heptad.v1.KeyMetadata.Expiry
-	54, // 51: heptad.v1.ScopeGrants.grants:type_name -> heptad.v1.Grant
-	31, // 52: heptad.v1.PermissionsQuery.subject:type_name -> heptad.v1.Subject
-	19, // 53: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
-	1,  // 54: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
-	19, // 55: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
-	55, // 56: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
-	23, // 57: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	54, // 58: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
-	28, // 59: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
-	56, // 60: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
-	31, // 61: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
-	29, // 62: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
-	57, // 63: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
-	31, // 64: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
-	37, // 65: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
-	58, // 66: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
-	41, // 67: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
-	59, // 68: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	49, // 23: heptad.v1.Query.escrow:type_name -> heptad.v1.EscrowQuery
+	3,  // 24: heptad.v1.Query.point:type_name -> heptad.v1.LogPoint
+	50, // 25: heptad.v1.QueryResult.code:type_name -> heptad.v1.Code
+	9,  // 26: heptad.v1.QueryResult.value:type_name -> heptad.v1.KeyValue
+	9,  // 27: heptad.v1.QueryResult.values:type_name -> heptad.v1.KeyValue
+	11, // 28: heptad.v1.QueryResult.metadata:type_name -> heptad.v1.KeyMetadata
+	17, // 29: heptad.v1.QueryResult.list:type_name -> heptad.v1.ListPage
+	21, // 30: heptad.v1.QueryResult.changes:type_name -> heptad.v1.ChangePage
+	23, // 31: heptad.v1.QueryResult.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	30, // 32: heptad.v1.QueryResult.namespace:type_name -> heptad.v1.Namespace
+	33, // 33: heptad.v1.QueryResult.wraps:type_name -> heptad.v1.WrappedDataKey
+	36, // 34: heptad.v1.QueryResult.epoch:type_name -> heptad.v1.EpochRecord
+	40, // 35: heptad.v1.QueryResult.membership:type_name -> heptad.v1.MembershipState
+	28, // 36: heptad.v1.QueryResult.wrapping_keys:type_name -> heptad.v1.Recipient
+	3,  // 37: heptad.v1.QueryResult.head:type_name -> heptad.v1.LogPoint
+	51, // 38: heptad.v1.QueryResult.quota:type_name -> heptad.v1.QuotaStatus
+	52, // 39: heptad.v1.QueryResult.audit:type_name -> heptad.v1.AuditAnchor
+	33, // 40: heptad.v1.QueryResult.stored_data_keys:type_name -> heptad.v1.WrappedDataKey
+	44, // 41: heptad.v1.QueryResult.workloads:type_name -> heptad.v1.Workload
+	53, // 42: heptad.v1.QueryResult.hold_list:type_name -> heptad.v1.HoldList
+	54, // 43: heptad.v1.QueryResult.escrow:type_name -> heptad.v1.EscrowResult
+	15, // 44: heptad.v1.QueryResult.scope_grants:type_name -> heptad.v1.ScopeGrants
+	6,  // 45: heptad.v1.MultiGetQuery.gets:type_name -> heptad.v1.GetQuery
+	0,  // 46: heptad.v1.VersionMetadata.undelete_access:type_name -> heptad.v1.UndeleteAccess
+	50, // 47: heptad.v1.KeyValue.code:type_name -> heptad.v1.Code
+	8,  // 48: heptad.v1.KeyValue.version:type_name -> heptad.v1.VersionMetadata
+	55, // 49: heptad.v1.KeyValue.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	55, // 50: heptad.v1.KeyMetadata.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	8,  // 51: heptad.v1.KeyMetadata.versions:type_name -> heptad.v1.VersionMetadata
+	45, // 52: heptad.v1.KeyMetadata.deleted_version_expiries:type_name -> heptad.v1.KeyMetadata.Expiry
+	56, // 53: heptad.v1.ScopeGrants.grants:type_name -> heptad.v1.Grant
+	31, // 54: heptad.v1.PermissionsQuery.subject:type_name -> heptad.v1.Subject
+	19, // 55: heptad.v1.ChangesQuery.from:type_name -> heptad.v1.ChangeCursor
+	1,  // 56: heptad.v1.Change.kind:type_name -> heptad.v1.ChangeKind
+	19, // 57: heptad.v1.ChangePage.next:type_name -> heptad.v1.ChangeCursor
+	57, // 58: heptad.v1.Recipient.key:type_name -> heptad.v1.WrappingKey
+	23, // 59: heptad.v1.Namespace.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	56, // 60: heptad.v1.Namespace.grants:type_name -> heptad.v1.Grant
+	28, // 61: heptad.v1.Namespace.recipients:type_name -> heptad.v1.Recipient
+	58, // 62: heptad.v1.Subject.root_signed:type_name -> heptad.v1.RootSigned
+	31, // 63: heptad.v1.WrapsQuery.subject:type_name -> heptad.v1.Subject
+	29, // 64: heptad.v1.WrappedDataKey.data_key:type_name -> heptad.v1.DataKey
+	59, // 65: heptad.v1.WrappedDataKey.wraps:type_name -> heptad.v1.KeyWrap
+	31, // 66: heptad.v1.AdmissionQuery.subject:type_name -> heptad.v1.Subject
+	37, // 67: heptad.v1.EpochRecord.certificates:type_name -> heptad.v1.MemberCertificates
+	60, // 68: heptad.v1.MemberCertificates.active_chain:type_name -> heptad.v1.CertificateChain
+	41, // 69: heptad.v1.MembershipState.members:type_name -> heptad.v1.MemberState
+	61, // 70: heptad.v1.MembershipState.approvals:type_name -> heptad.v1.PendingApproval
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_query_proto_init() }
@@ -4231,6 +4260,7 @@ func file_heptad_v1_query_proto_init() {
 		return
 	}
 	file_heptad_v1_audit_proto_init()
+	file_heptad_v1_escrow_proto_init()
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
 	file_heptad_v1_operation_proto_init()
@@ -4260,6 +4290,7 @@ func file_heptad_v1_query_proto_init() {
 		(*Query_Audit)(nil),
 		(*Query_WorkloadList)(nil),
 		(*Query_HoldList)(nil),
+		(*Query_Escrow)(nil),
 	}
 	file_heptad_v1_query_proto_msgTypes[16].OneofWrappers = []any{}
 	file_heptad_v1_query_proto_msgTypes[33].OneofWrappers = []any{}

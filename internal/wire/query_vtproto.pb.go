@@ -247,6 +247,15 @@ func (m *Query_HoldList) CloneVT() isQuery_Kind {
 	return r
 }
 
+func (m *Query_Escrow) CloneVT() isQuery_Kind {
+	if m == nil {
+		return (*Query_Escrow)(nil)
+	}
+	r := new(Query_Escrow)
+	r.Escrow = m.Escrow.CloneVT()
+	return r
+}
+
 func (m *LogPoint) CloneVT() *LogPoint {
 	if m == nil {
 		return (*LogPoint)(nil)
@@ -287,6 +296,7 @@ func (m *QueryResult) CloneVT() *QueryResult {
 	r.Audit = m.Audit.CloneVT()
 	r.RevocationSequence = m.RevocationSequence
 	r.HoldList = m.HoldList.CloneVT()
+	r.Escrow = m.Escrow.CloneVT()
 	r.Permissions = m.Permissions
 	r.ScopeLength = m.ScopeLength
 	r.HasScopes = m.HasScopes
@@ -1974,6 +1984,31 @@ func (this *Query_Permissions) EqualVT(thatIface isQuery_Kind) bool {
 	return true
 }
 
+func (this *Query_Escrow) EqualVT(thatIface isQuery_Kind) bool {
+	that, ok := thatIface.(*Query_Escrow)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Escrow, that.Escrow; p != q {
+		if p == nil {
+			p = &EscrowQuery{}
+		}
+		if q == nil {
+			q = &EscrowQuery{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *LogPoint) EqualVT(that *LogPoint) bool {
 	if this == that {
 		return true
@@ -2184,6 +2219,9 @@ func (this *QueryResult) EqualVT(that *QueryResult) bool {
 		return false
 	}
 	if this.HasScopes != that.HasScopes {
+		return false
+	}
+	if !this.Escrow.EqualVT(that.Escrow) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4088,6 +4126,27 @@ func (m *Query_Permissions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_Escrow) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_Escrow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Escrow != nil {
+		size, err := m.Escrow.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *LogPoint) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4170,6 +4229,18 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Escrow != nil {
+		size, err := m.Escrow.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.HasScopes {
 		i--
@@ -7408,6 +7479,18 @@ func (m *Query_Permissions) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_Escrow) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Escrow != nil {
+		l = m.Escrow.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *LogPoint) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7561,6 +7644,10 @@ func (m *QueryResult) SizeVT() (n int) {
 	}
 	if m.HasScopes {
 		n += 3
+	}
+	if m.Escrow != nil {
+		l = m.Escrow.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9604,6 +9691,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Query_Permissions{Permissions: v}
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Query_Escrow); ok {
+				if err := oneof.Escrow.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EscrowQuery{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Query_Escrow{Escrow: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10723,6 +10851,42 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasScopes = bool(v != 0)
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Escrow == nil {
+				m.Escrow = &EscrowResult{}
+			}
+			if err := m.Escrow.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18233,6 +18397,47 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_Permissions{Permissions: v}
 			}
 			iNdEx = postIndex
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Query_Escrow); ok {
+				if err := oneof.Escrow.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &EscrowQuery{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Query_Escrow{Escrow: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19346,6 +19551,42 @@ func (m *QueryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasScopes = bool(v != 0)
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Escrow", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Escrow == nil {
+				m.Escrow = &EscrowResult{}
+			}
+			if err := m.Escrow.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

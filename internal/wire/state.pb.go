@@ -1889,11 +1889,177 @@ func (x *ApprovalRecord) GetSigned() *SignedApproval {
 	return nil
 }
 
+// EscrowHeadRecord describes the last change of any escrowed secret or request.
+type EscrowHeadRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChangeNumber  uint64                 `protobuf:"varint,1,opt,name=change_number,json=changeNumber,proto3" json:"change_number,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EscrowHeadRecord) Reset() {
+	*x = EscrowHeadRecord{}
+	mi := &file_heptad_v1_state_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowHeadRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowHeadRecord) ProtoMessage() {}
+
+func (x *EscrowHeadRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_state_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowHeadRecord.ProtoReflect.Descriptor instead.
+func (*EscrowHeadRecord) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *EscrowHeadRecord) GetChangeNumber() uint64 {
+	if x != nil {
+		return x.ChangeNumber
+	}
+	return 0
+}
+
+func (x *EscrowHeadRecord) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+type EscrowCompanyRecord struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	SecretCount      uint32                 `protobuf:"varint,1,opt,name=secret_count,json=secretCount,proto3" json:"secret_count,omitempty"`
+	DestroyedVersion uint64                 `protobuf:"varint,2,opt,name=destroyed_version,json=destroyedVersion,proto3" json:"destroyed_version,omitempty"` // The highest version of any destroyed secret of the company.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *EscrowCompanyRecord) Reset() {
+	*x = EscrowCompanyRecord{}
+	mi := &file_heptad_v1_state_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowCompanyRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowCompanyRecord) ProtoMessage() {}
+
+func (x *EscrowCompanyRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_state_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowCompanyRecord.ProtoReflect.Descriptor instead.
+func (*EscrowCompanyRecord) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *EscrowCompanyRecord) GetSecretCount() uint32 {
+	if x != nil {
+		return x.SecretCount
+	}
+	return 0
+}
+
+func (x *EscrowCompanyRecord) GetDestroyedVersion() uint64 {
+	if x != nil {
+		return x.DestroyedVersion
+	}
+	return 0
+}
+
+// EscrowRequestRecord adds the verified identities whose revocation voids a request or an approval.
+type EscrowRequestRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *EscrowRequest         `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Requester     *SignerRecord          `protobuf:"bytes,2,opt,name=requester,proto3" json:"requester,omitempty"`
+	Voters        []*SignerRecord        `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"` // One per vote.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EscrowRequestRecord) Reset() {
+	*x = EscrowRequestRecord{}
+	mi := &file_heptad_v1_state_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EscrowRequestRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EscrowRequestRecord) ProtoMessage() {}
+
+func (x *EscrowRequestRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_state_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EscrowRequestRecord.ProtoReflect.Descriptor instead.
+func (*EscrowRequestRecord) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_state_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *EscrowRequestRecord) GetRequest() *EscrowRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *EscrowRequestRecord) GetRequester() *SignerRecord {
+	if x != nil {
+		return x.Requester
+	}
+	return nil
+}
+
+func (x *EscrowRequestRecord) GetVoters() []*SignerRecord {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 var File_heptad_v1_state_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/trust.proto\"\xc7\t\n" +
+	"\x15heptad/v1/state.proto\x12\theptad.v1\x1a\x16heptad/v1/escrow.proto\x1a\x1aheptad/v1/governance.proto\x1a\x1bheptad/v1/member_list.proto\x1a\x19heptad/v1/operation.proto\x1a\x15heptad/v1/query.proto\x1a\x15heptad/v1/trust.proto\"\xc7\t\n" +
 	"\n" +
 	"HeadRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -2079,7 +2245,17 @@ const file_heptad_v1_state_proto_rawDesc = "" +
 	"\x0eApprovalRecord\x126\n" +
 	"\bapproval\x18\x01 \x01(\v2\x1a.heptad.v1.PendingApprovalR\bapproval\x12/\n" +
 	"\x06signer\x18\x02 \x01(\v2\x17.heptad.v1.SignerRecordR\x06signer\x121\n" +
-	"\x06signed\x18\x03 \x01(\v2\x19.heptad.v1.SignedApprovalR\x06signedB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
+	"\x06signed\x18\x03 \x01(\v2\x19.heptad.v1.SignedApprovalR\x06signed\"S\n" +
+	"\x10EscrowHeadRecord\x12#\n" +
+	"\rchange_number\x18\x01 \x01(\x04R\fchangeNumber\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"e\n" +
+	"\x13EscrowCompanyRecord\x12!\n" +
+	"\fsecret_count\x18\x01 \x01(\rR\vsecretCount\x12+\n" +
+	"\x11destroyed_version\x18\x02 \x01(\x04R\x10destroyedVersion\"\xb1\x01\n" +
+	"\x13EscrowRequestRecord\x122\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.heptad.v1.EscrowRequestR\arequest\x125\n" +
+	"\trequester\x18\x02 \x01(\v2\x17.heptad.v1.SignerRecordR\trequester\x12/\n" +
+	"\x06voters\x18\x03 \x03(\v2\x17.heptad.v1.SignerRecordR\x06votersB+Z)github.com/rivenmoor/heptad/internal/wireb\x06proto3"
 
 var (
 	file_heptad_v1_state_proto_rawDescOnce sync.Once
@@ -2093,68 +2269,75 @@ func file_heptad_v1_state_proto_rawDescGZIP() []byte {
 	return file_heptad_v1_state_proto_rawDescData
 }
 
-var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_heptad_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_heptad_v1_state_proto_goTypes = []any{
-	(*HeadRecord)(nil),       // 0: heptad.v1.HeadRecord
-	(*KeyRecord)(nil),        // 1: heptad.v1.KeyRecord
-	(*DiscardRecord)(nil),    // 2: heptad.v1.DiscardRecord
-	(*WorkloadRecord)(nil),   // 3: heptad.v1.WorkloadRecord
-	(*VersionGap)(nil),       // 4: heptad.v1.VersionGap
-	(*VersionRecord)(nil),    // 5: heptad.v1.VersionRecord
-	(*PurgeRecord)(nil),      // 6: heptad.v1.PurgeRecord
-	(*ChangeRecord)(nil),     // 7: heptad.v1.ChangeRecord
-	(*GrantRecord)(nil),      // 8: heptad.v1.GrantRecord
-	(*NamespaceRecord)(nil),  // 9: heptad.v1.NamespaceRecord
-	(*DataKeyUseRecord)(nil), // 10: heptad.v1.DataKeyUseRecord
-	(*WrapsRecord)(nil),      // 11: heptad.v1.WrapsRecord
-	(*CompanyRecord)(nil),    // 12: heptad.v1.CompanyRecord
-	(*RevocationRecord)(nil), // 13: heptad.v1.RevocationRecord
-	(*SignerRecord)(nil),     // 14: heptad.v1.SignerRecord
-	(*ResumedSession)(nil),   // 15: heptad.v1.ResumedSession
-	(*TimerRecord)(nil),      // 16: heptad.v1.TimerRecord
-	(*SigningKeyRecord)(nil), // 17: heptad.v1.SigningKeyRecord
-	(*MembershipRecord)(nil), // 18: heptad.v1.MembershipRecord
-	(*ApprovalRecord)(nil),   // 19: heptad.v1.ApprovalRecord
-	(*MetadataEntry)(nil),    // 20: heptad.v1.MetadataEntry
-	(*VersionMetadata)(nil),  // 21: heptad.v1.VersionMetadata
-	(*Change)(nil),           // 22: heptad.v1.Change
-	(*Grant)(nil),            // 23: heptad.v1.Grant
-	(*DataKeyStatus)(nil),    // 24: heptad.v1.DataKeyStatus
-	(*KeyWrap)(nil),          // 25: heptad.v1.KeyWrap
-	(*WrappingKey)(nil),      // 26: heptad.v1.WrappingKey
-	(*RestoredTrust)(nil),    // 27: heptad.v1.RestoredTrust
-	(*RootSigned)(nil),       // 28: heptad.v1.RootSigned
-	(*CertificateChain)(nil), // 29: heptad.v1.CertificateChain
-	(*MemberState)(nil),      // 30: heptad.v1.MemberState
-	(*PendingApproval)(nil),  // 31: heptad.v1.PendingApproval
-	(*SignedApproval)(nil),   // 32: heptad.v1.SignedApproval
+	(*HeadRecord)(nil),          // 0: heptad.v1.HeadRecord
+	(*KeyRecord)(nil),           // 1: heptad.v1.KeyRecord
+	(*DiscardRecord)(nil),       // 2: heptad.v1.DiscardRecord
+	(*WorkloadRecord)(nil),      // 3: heptad.v1.WorkloadRecord
+	(*VersionGap)(nil),          // 4: heptad.v1.VersionGap
+	(*VersionRecord)(nil),       // 5: heptad.v1.VersionRecord
+	(*PurgeRecord)(nil),         // 6: heptad.v1.PurgeRecord
+	(*ChangeRecord)(nil),        // 7: heptad.v1.ChangeRecord
+	(*GrantRecord)(nil),         // 8: heptad.v1.GrantRecord
+	(*NamespaceRecord)(nil),     // 9: heptad.v1.NamespaceRecord
+	(*DataKeyUseRecord)(nil),    // 10: heptad.v1.DataKeyUseRecord
+	(*WrapsRecord)(nil),         // 11: heptad.v1.WrapsRecord
+	(*CompanyRecord)(nil),       // 12: heptad.v1.CompanyRecord
+	(*RevocationRecord)(nil),    // 13: heptad.v1.RevocationRecord
+	(*SignerRecord)(nil),        // 14: heptad.v1.SignerRecord
+	(*ResumedSession)(nil),      // 15: heptad.v1.ResumedSession
+	(*TimerRecord)(nil),         // 16: heptad.v1.TimerRecord
+	(*SigningKeyRecord)(nil),    // 17: heptad.v1.SigningKeyRecord
+	(*MembershipRecord)(nil),    // 18: heptad.v1.MembershipRecord
+	(*ApprovalRecord)(nil),      // 19: heptad.v1.ApprovalRecord
+	(*EscrowHeadRecord)(nil),    // 20: heptad.v1.EscrowHeadRecord
+	(*EscrowCompanyRecord)(nil), // 21: heptad.v1.EscrowCompanyRecord
+	(*EscrowRequestRecord)(nil), // 22: heptad.v1.EscrowRequestRecord
+	(*MetadataEntry)(nil),       // 23: heptad.v1.MetadataEntry
+	(*VersionMetadata)(nil),     // 24: heptad.v1.VersionMetadata
+	(*Change)(nil),              // 25: heptad.v1.Change
+	(*Grant)(nil),               // 26: heptad.v1.Grant
+	(*DataKeyStatus)(nil),       // 27: heptad.v1.DataKeyStatus
+	(*KeyWrap)(nil),             // 28: heptad.v1.KeyWrap
+	(*WrappingKey)(nil),         // 29: heptad.v1.WrappingKey
+	(*RestoredTrust)(nil),       // 30: heptad.v1.RestoredTrust
+	(*RootSigned)(nil),          // 31: heptad.v1.RootSigned
+	(*CertificateChain)(nil),    // 32: heptad.v1.CertificateChain
+	(*MemberState)(nil),         // 33: heptad.v1.MemberState
+	(*PendingApproval)(nil),     // 34: heptad.v1.PendingApproval
+	(*SignedApproval)(nil),      // 35: heptad.v1.SignedApproval
+	(*EscrowRequest)(nil),       // 36: heptad.v1.EscrowRequest
 }
 var file_heptad_v1_state_proto_depIdxs = []int32{
 	5,  // 0: heptad.v1.KeyRecord.current:type_name -> heptad.v1.VersionRecord
-	20, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
+	23, // 1: heptad.v1.KeyRecord.custom_metadata:type_name -> heptad.v1.MetadataEntry
 	4,  // 2: heptad.v1.KeyRecord.gaps:type_name -> heptad.v1.VersionGap
-	21, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
-	22, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
-	23, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
+	24, // 3: heptad.v1.VersionRecord.metadata:type_name -> heptad.v1.VersionMetadata
+	25, // 4: heptad.v1.ChangeRecord.changes:type_name -> heptad.v1.Change
+	26, // 5: heptad.v1.GrantRecord.grant:type_name -> heptad.v1.Grant
 	8,  // 6: heptad.v1.NamespaceRecord.grants:type_name -> heptad.v1.GrantRecord
-	24, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
-	25, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
-	26, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
-	26, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
-	27, // 11: heptad.v1.CompanyRecord.restored_trust:type_name -> heptad.v1.RestoredTrust
-	28, // 12: heptad.v1.SignerRecord.root_signed:type_name -> heptad.v1.RootSigned
+	27, // 7: heptad.v1.NamespaceRecord.data_key_status:type_name -> heptad.v1.DataKeyStatus
+	28, // 8: heptad.v1.WrapsRecord.wraps:type_name -> heptad.v1.KeyWrap
+	29, // 9: heptad.v1.CompanyRecord.issuer_key:type_name -> heptad.v1.WrappingKey
+	29, // 10: heptad.v1.CompanyRecord.recovery_key:type_name -> heptad.v1.WrappingKey
+	30, // 11: heptad.v1.CompanyRecord.restored_trust:type_name -> heptad.v1.RestoredTrust
+	31, // 12: heptad.v1.SignerRecord.root_signed:type_name -> heptad.v1.RootSigned
 	14, // 13: heptad.v1.ResumedSession.signer:type_name -> heptad.v1.SignerRecord
-	29, // 14: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
-	30, // 15: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
+	32, // 14: heptad.v1.SigningKeyRecord.chain:type_name -> heptad.v1.CertificateChain
+	33, // 15: heptad.v1.MembershipRecord.members:type_name -> heptad.v1.MemberState
 	19, // 16: heptad.v1.MembershipRecord.approvals:type_name -> heptad.v1.ApprovalRecord
-	31, // 17: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
+	34, // 17: heptad.v1.ApprovalRecord.approval:type_name -> heptad.v1.PendingApproval
 	14, // 18: heptad.v1.ApprovalRecord.signer:type_name -> heptad.v1.SignerRecord
-	32, // 19: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	35, // 19: heptad.v1.ApprovalRecord.signed:type_name -> heptad.v1.SignedApproval
+	36, // 20: heptad.v1.EscrowRequestRecord.request:type_name -> heptad.v1.EscrowRequest
+	14, // 21: heptad.v1.EscrowRequestRecord.requester:type_name -> heptad.v1.SignerRecord
+	14, // 22: heptad.v1.EscrowRequestRecord.voters:type_name -> heptad.v1.SignerRecord
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_state_proto_init() }
@@ -2162,6 +2345,7 @@ func file_heptad_v1_state_proto_init() {
 	if File_heptad_v1_state_proto != nil {
 		return
 	}
+	file_heptad_v1_escrow_proto_init()
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
 	file_heptad_v1_operation_proto_init()
@@ -2173,7 +2357,7 @@ func file_heptad_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_state_proto_rawDesc), len(file_heptad_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -143,7 +143,7 @@ func listReadNames(query *wire.Query) (names []string) {
 	case *wire.Query_NamespaceList:
 		return []string{kind.NamespaceList.GetCompany() + "/"}
 	case *wire.Query_Membership, *wire.Query_Quota, *wire.Query_WorkloadList, *wire.Query_WrappingKeys,
-		*wire.Query_HoldList:
+		*wire.Query_HoldList, *wire.Query_Escrow:
 		return []string{""}
 	}
 	return names

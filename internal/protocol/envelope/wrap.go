@@ -99,7 +99,7 @@ func (k *PrivateWrappingKey) UnwrapDataKey(id DataKeyID, recipient Recipient, wr
 	if len(wrap) != WrapSize || wrap[0] != formatVersion {
 		return DataKey{}, fmt.Errorf("%w: expected %d bytes in format version %d: namespace=%s version=%d", ErrInvalidWrap, WrapSize, formatVersion, id.Namespace, id.Version)
 	}
-	opened, err := hpke.Open(k.privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), buildInfo(id, recipient), wrap[1:])
+	opened, err := k.openWrap(buildInfo(id, recipient), wrap)
 	if err != nil {
 		return DataKey{}, fmt.Errorf("%w: authentication failed: namespace=%s version=%d", ErrInvalidWrap, id.Namespace, id.Version)
 	}
@@ -107,6 +107,11 @@ func (k *PrivateWrappingKey) UnwrapDataKey(id DataKeyID, recipient Recipient, wr
 		return DataKey{}, err
 	}
 	return DataKey(opened), nil
+}
+
+// openWrap requires a wrap that is not empty.
+func (k *PrivateWrappingKey) openWrap(info, wrap []byte) ([]byte, error) {
+	return hpke.Open(k.privateKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), info, wrap[1:])
 }
 
 func buildInfo(id DataKeyID, recipient Recipient) []byte {

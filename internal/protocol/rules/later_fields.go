@@ -20,6 +20,7 @@ var fieldFeatures = map[protoreflect.FullName]Feature{
 	"heptad.v1.ClusterChange.expel_member":             ProtocolVersion3,
 	"heptad.v1.InstallKeys.member_list_version":        ProtocolVersion3,
 	"heptad.v1.Member.is_expelled":                     ProtocolVersion3,
+	"heptad.v1.Operation.escrow":                       ProtocolVersion3,
 	"heptad.v1.Operation.confirm_trust":                ConfirmedRestore,
 	"heptad.v1.Operation.create_scope":                 Scopes,
 	"heptad.v1.Operation.delete_scope":                 Scopes,
