@@ -184,6 +184,18 @@ groups:
         annotations:
           summary: "Run heptad company reissue --keep-previous with the offline root."
           runbook: docs/operations/alerts.md#heptadauthorityexpiring
+      - alert: HeptadEscrowRequest
+        expr: heptad_issuer_escrow_unanswered_requests > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A request for an escrowed secret awaits your company's vote. Run heptad escrow list."
+          runbook: docs/operations/alerts.md#heptadescrowrequest
+      - alert: HeptadEscrowWeakened
+        expr: heptad_issuer_escrow_weakened_secrets > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A removed company has a share of an escrowed secret. heptad escrow list names it."
+          runbook: docs/operations/alerts.md#heptadescrowweakened
       - alert: HeptadGatewayLinkDown
         expr: heptad_gateway_member_linked == 0
         for: 5m

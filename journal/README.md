@@ -37,6 +37,12 @@ Replicas that are behind, or that start on an old or empty disk.
 - [0803](recovery/0803-peer-votes-from-the-wal.md): Peers recover each member's highest vote
 - [0930](recovery/0930-one-fetcher.md): One fetcher
 
+## [Escrow](escrow/README.md)
+
+Secrets that no company can read alone.
+
+- [2720](escrow/2720-design-and-review.md): The design, and its review on paper
+
 ## [State machine](state/README.md)
 
 Execution, quotas, expiry and rules revisions.

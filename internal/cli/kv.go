@@ -110,10 +110,7 @@ can see a command line. Put "--" before a value that starts with a dash.`,
 	options := addWriteFlags(command)
 	lifetime := command.Flags().Duration("ttl", 0, "delete this version after `DURATION`, counted on this machine's clock")
 	expiryText := command.Flags().String("expires-at", "", "delete this version at `TIME`, such as 2030-01-31T12:00:00Z")
-	// The parser quotes the offending argument, which may be a value that starts with a dash.
-	command.SetFlagErrorFunc(func(*cobra.Command, error) error {
-		return errors.New(`unknown flag or invalid flag value (not shown, as it may be a secret); put "--" before a value that starts with a dash`)
-	})
+	hideFlagErrors(command)
 	return newClientCommand(command, func(call *invocation) (err error) {
 		key, value := call.arguments[0], []byte(call.arguments[1])
 		if call.arguments[1] == standardInputName {
@@ -132,6 +129,14 @@ can see a command line. Put "--" before a value that starts with a dash.`,
 			}
 			return call.printWrite(result, "Saved %s as version %d", key, result.Version)
 		})
+	})
+}
+
+// hideFlagErrors keeps the parser from quoting an offending argument, which may be a value that starts with a dash.
+func hideFlagErrors(command *cobra.Command) {
+	command.SetFlagErrorFunc(func(*cobra.Command, error) error {
+		return errors.New(`unknown flag or invalid flag value (not shown, as it may be a secret); ` +
+			`put "--" before a value that starts with a dash`)
 	})
 }
 

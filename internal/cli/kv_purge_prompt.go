@@ -28,7 +28,16 @@ func confirmPurge(session *client.Session, call *invocation, prefix string) erro
 	if keyCount == 0 {
 		return nil
 	}
-	fmt.Fprintf(call.command.ErrOrStderr(), "Permanently remove %d keys under %s with all their versions? [y/N] ", keyCount, prefix)
+	question := fmt.Sprintf("Permanently remove %d keys under %s with all their versions?", keyCount, prefix)
+	if askConfirmation(call, question) {
+		return nil
+	}
+	return addHint(errors.New("the purge was not confirmed"), "Nothing was changed. Answer y, or pass --yes.")
+}
+
+// askConfirmation reports whether the person at the terminal answers question with yes.
+func askConfirmation(call *invocation, question string) bool {
+	fmt.Fprintf(call.command.ErrOrStderr(), "%s [y/N] ", question)
 	answers := make(chan string, 1)
 	go func() { // A read of a terminal cannot be canceled.
 		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
@@ -36,10 +45,8 @@ func confirmPurge(session *client.Session, call *invocation, prefix string) erro
 	}()
 	select {
 	case answer := <-answers:
-		if slices.Contains([]string{"y", "yes"}, answer) {
-			return nil
-		}
-	case <-ctx.Done():
+		return slices.Contains([]string{"y", "yes"}, answer)
+	case <-call.command.Context().Done():
+		return false
 	}
-	return addHint(errors.New("the purge was not confirmed"), "Nothing was changed. Answer y, or pass --yes.")
 }

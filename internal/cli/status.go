@@ -25,6 +25,8 @@ type statusRecord struct {
 	DueProtocolVersion uint32 `json:"due_protocol_version,omitempty"`
 	// Proposals await a decision.
 	Proposals []pendingProposalRecord `json:"proposals,omitempty"`
+	// EscrowRequests await a decision. Only operators see them.
+	EscrowRequests []client.EscrowRequest `json:"escrow_requests,omitempty"`
 	// ownCompany is the session's.
 	ownCompany string
 	// CheckError is why the members' answers could not be compared.
@@ -107,6 +109,7 @@ func buildStatusRecord(ctx context.Context, session *client.Session, status clie
 				!slices.Contains(proposal.Approvers, record.ownCompany)
 			record.Proposals = append(record.Proposals, pendingProposalRecord{proposal, isAgainst})
 		}
+		record.EscrowRequests = listOpenEscrowRequests(ctx, session)
 		if supported := findCommonProtocolVersion(status.Members); supported > record.ProtocolVersion {
 			record.DueProtocolVersion = supported
 		}
@@ -177,6 +180,9 @@ func formatStatus(status statusRecord) string {
 		}
 	}
 	notes.WriteString(formatPendingProposals(status))
+	for _, request := range status.EscrowRequests {
+		notes.WriteString("\nEscrow " + formatEscrowRequest(request))
+	}
 	if status.DueProtocolVersion != 0 {
 		fmt.Fprintf(&notes, "\nThe cluster runs protocol version %d, and every replica supports %d. "+
 			"To switch, have %d companies run `heptad proposal protocol %[2]d`",

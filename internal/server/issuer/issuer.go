@@ -34,6 +34,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
+	"github.com/rivenmoor/heptad/internal/protocol/escrow"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/server/jwtlogin"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
@@ -110,6 +111,7 @@ type service struct {
 	connections       connectionTable
 	failureLogLimiter rate.Sometimes
 	metrics           callMetrics
+	escrowSummary     atomic.Pointer[escrow.Summary]
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -179,6 +181,7 @@ func (s *service) run(ctx context.Context) (err error) {
 	server.Go(func() { pollMembers(ctx, session) })
 	server.Go(func() { s.pollWrappingKey(ctx) })
 	server.Go(func() { s.runRegistrations(ctx) })
+	server.Go(func() { s.runEscrow(ctx) })
 	if s.originID != s.clusterID {
 		server.Go(func() { s.repairRecoveryWraps(ctx) })
 	}

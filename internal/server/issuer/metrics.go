@@ -58,6 +58,12 @@ func (s *service) buildMonitoredProcess() monitoring.Process {
 	return monitoring.Process{
 		Collectors: []prometheus.Collector{
 			s.metrics.counts, s.metrics.durations,
+			newGauge("escrow_pending_requests", "Escrow requests that await a decision.",
+				func() float64 { return float64(s.getEscrowSummary().PendingCount) }),
+			newGauge("escrow_unanswered_requests", "Pending escrow requests that lack this company's vote.",
+				func() float64 { return float64(s.getEscrowSummary().AwaitingVoteCount) }),
+			newGauge("escrow_weakened_secrets", "Escrowed secrets of which a removed company has a share.",
+				func() float64 { return float64(s.getEscrowSummary().WeakenedCount) }),
 			newGauge("connections", "Open connections.", func() float64 { return float64(s.connections.countEntries()) }),
 			newGauge("waiting_logins", "Logins that wait for admission.", func() float64 { return float64(s.loginStarts.CountWaiters()) }),
 			newGauge("authority_expiry_timestamp_seconds", "When the CA or the enrollment certificate expires.", func() float64 { return float64(s.longLivedNotAfter.Unix()) }),

@@ -100,6 +100,17 @@ func TestProposedSuspension(t *testing.T) {
 	f.waitForAlerts("ProposalAgainstCompany")
 }
 
+func TestEscrowRequestAndRemovedHolder(t *testing.T) {
+	f := startFixture(t, endtoend.Options{})
+	f.startPrometheus()
+	f.RequireCommand(1, "escrow", "put", "org2/default/key", "value", "--approvals", "4")
+	f.RequireCommand(1, "escrow", "request", "org2/default/key", "--reason", "a test")
+	for member := range 5 {
+		f.RequireCommand(member, "member", "remove", "org7")
+	}
+	f.waitForAlerts("EscrowRequest", "EscrowWeakened")
+}
+
 func TestFailedIssuer(t *testing.T) {
 	f := startFixture(t, endtoend.Options{RotationInterval: 5 * time.Minute})
 	f.startPrometheus()

@@ -1,0 +1,7 @@
+# Escrow
+
+Secrets that no company can read alone.
+
+| Entry | Subject |
+|---|---|
+| [2720-design-and-review](2720-design-and-review.md) | The design, its review on paper, the options not taken, and the latency of a release |
