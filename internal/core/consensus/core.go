@@ -235,6 +235,18 @@ func (c *Core) GetHead() Head { return c.head }
 // GetQueuedRequestCount returns the number of requests that wait for a commit.
 func (c *Core) GetQueuedRequestCount() int { return len(c.queue.entries) }
 
+// FindEarliestArrival returns when the first request of an uncommitted block was queued, or the current time if none
+// was.
+func (c *Core) FindEarliestArrival(block *operation.Block) time.Time {
+	earliestTime := c.Clock.Now
+	for _, request := range block.Requests {
+		if entry := c.queue.entries[request.Digest]; entry != nil && entry.arrivalTime.Before(earliestTime) {
+			earliestTime = entry.arrivalTime
+		}
+	}
+	return earliestTime
+}
+
 func (c *Core) getPrimary() int { return c.epoch.GetPrimary(c.voting.view) }
 
 func (c *Core) isPrimary() bool { return c.getPrimary() == c.Self }

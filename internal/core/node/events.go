@@ -202,7 +202,8 @@ type Effects struct {
 	// MustRebind reports that a peer no longer accepts this replica's binding.
 	MustRebind bool
 
-	Notices []Notice
+	Notices        []Notice
+	StageDurations []StageDuration
 	// Deadline is the latest time at which the caller must call TakeEffects again.
 	Deadline time.Time
 	// Failure, if not nil, stops the replica (O6, C6). If MustReopen holds for it, the caller opens another node.

@@ -42,6 +42,9 @@ type executedBlock struct {
 func (n *Node) handleDecision(decision consensus.Decision) {
 	n.log.AppendDecision(decision)
 	n.execution.committed = append(n.execution.committed, decision.Blocks...)
+	for _, block := range decision.Blocks {
+		n.finishStage(block, StageVotes)
+	}
 }
 
 func (n *Node) releaseDecisions(sequence uint64) {
@@ -107,6 +110,7 @@ func (n *Node) finishBatch(batch []executedBlock) {
 			n.updateVoting()
 		}
 		n.signResults(executed.results, executed.InstalledKeys)
+		n.finishStage(executed.block, StageExecution)
 		if executed.results != nil {
 			n.reporter.activityTime = n.clock.Now
 		}

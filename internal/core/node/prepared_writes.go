@@ -31,6 +31,8 @@ type preparedBlock struct {
 	prepareTime time.Time
 	// overdueTime is when a deadline at the block's time becomes overdue. Every read compares it.
 	overdueTime time.Time
+	// stageStartTime belongs to the node's goroutine.
+	stageStartTime time.Time
 	// listTargets decodes the writes at its first call.
 	listTargets func() []writeTarget
 	// getNames returns the set of the targets' names.
@@ -78,12 +80,20 @@ func (p *PreparedWrites) IterateWrittenKeys(yield func(sequence uint64, keys map
 	}
 }
 
-// getPrepareTime returns the zero time for a block that is not held.
-func (p *PreparedWrites) getPrepareTime(digest wire.Digest) time.Time {
+// findBlock returns nil for a block that is not held.
+func (p *PreparedWrites) findBlock(digest wire.Digest) *preparedBlock {
 	for _, block := range p.listBlocks() {
 		if block.Digest == digest {
-			return block.prepareTime
+			return block
 		}
+	}
+	return nil
+}
+
+// getPrepareTime returns the zero time for a block that is not held.
+func (p *PreparedWrites) getPrepareTime(digest wire.Digest) time.Time {
+	if block := p.findBlock(digest); block != nil {
+		return block.prepareTime
 	}
 	return time.Time{}
 }
@@ -145,4 +155,5 @@ func (p *PreparedWrites) hasOverdueTarget(block *preparedBlock, now time.Time, i
 
 func (n *Node) recordPreparedBlock(block *operation.Block) {
 	n.prepared.AddBlock(block, n.getEpoch().MemberList, n.clock.GetWallTime())
+	n.finishStage(block, StageProposal)
 }

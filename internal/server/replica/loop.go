@@ -83,6 +83,7 @@ func (r *replica) applyEffects(effects *node.Effects) {
 		r.mustRenew.signal()
 	}
 	r.monitor.recordNotices(effects.Notices)
+	r.monitor.observeStages(effects.StageDurations)
 	r.proofs.submit(effects.Notices)
 }
 

@@ -16,6 +16,7 @@ const metricPrefix = "heptad_replica_"
 // instruments are updated as requests arrive. All other metrics are computed from a status at each scrape.
 type instruments struct {
 	walSyncDuration prometheus.Histogram
+	stageDurations  *prometheus.HistogramVec
 	requests        *requestMetrics
 }
 
@@ -26,12 +27,24 @@ func newInstruments() instruments {
 			Name: metricPrefix + "wal_sync_duration_seconds", Help: "Time to append and sync one batch of WAL records.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),
 		}),
+		stageDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: metricPrefix + "write_stage_duration_seconds", Help: "Time that a block's oldest write spends in a stage.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
+		}, []string{"stage"}),
+	}
+}
+
+func (i instruments) observeStages(durations []node.StageDuration) {
+	for _, finished := range durations {
+		i.stageDurations.WithLabelValues(string(finished.Stage)).Observe(finished.Duration.Seconds())
 	}
 }
 
 func (r *replica) buildMonitoredProcess() monitoring.Process {
 	return monitoring.Process{
-		Collectors:     []prometheus.Collector{r.monitor.walSyncDuration, r.monitor.requests.durations, statusCollector{r}},
+		Collectors: []prometheus.Collector{
+			r.monitor.walSyncDuration, r.monitor.stageDurations, r.monitor.requests.durations, statusCollector{r},
+		},
 		CheckLiveness:  r.checkLiveness,
 		CheckReadiness: r.checkReadiness,
 	}
