@@ -65,11 +65,13 @@ $(PEER_DIRECTORY)/prometheus/bin/prometheus:
 check-install:
 	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/testing/endtoend
 
-.PHONY: test-packages test-packages-split test-harness test-simulator
+.PHONY: build-tests test-packages test-packages-split test-harness test-simulator
 test:
 	$(MAKE) test-packages
 	$(MAKE) test-harness
 	$(MAKE) test-simulator
+build-tests:
+	go test -exec true ./... >/dev/null
 SEPARATE_PACKAGES = /cmd/heptad-harness /internal/testing/simulator
 test-packages:
 	go test -timeout 30m $$(go list ./... | grep -v $(SEPARATE_PACKAGES:%=-e %$$))
@@ -231,7 +233,7 @@ test-race-client: RACE_PACKAGES = ./client ./internal/server/agent/...
 # -p and -parallel keep the clusters from starving each other.
 test-race test-race-state test-race-client:
 	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
-	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m -p 6 -parallel 8 \
+	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m -p 4 -parallel 6 \
 		-skip "$$(echo $(RACE_SKIPPED_TESTS) | tr ' ' '|')" $(RACE_PACKAGES); test_status=$$?; \
 	! grep -rh '' "$$report_directory" && exit $$test_status
 

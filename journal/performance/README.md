@@ -29,3 +29,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2400-baseline-at-full-size](2400-baseline-at-full-size.md) | Baseline: where the time goes at v0.5.0, at full size |
 | [2342-memory-of-a-large-replica](2342-memory-of-a-large-replica.md) | A large replica's memory was mostly the collector's headroom |
 | [2403-independent-requests-at-full-size](2403-independent-requests-at-full-size.md) | Independent requests carry the full load without a collapse, but only 92% of reads are on time |
+| [2406-faults-at-full-size](2406-faults-at-full-size.md) | What each fault of `consortium` costs with 10,000 hosts |

@@ -61,3 +61,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [2018-cutoff-test-raced-with-a-renewal](2018-cutoff-test-raced-with-a-renewal.md) | A test of the cutoff raced with its own renewal |
 | [2200-fixtures-of-v0.5.0](2200-fixtures-of-v0.5.0.md) | Fixtures of v0.5.0 |
 | [2500-independent-requests-in-the-simulator](2500-independent-requests-in-the-simulator.md) | What the first seeds with independent requests found |
+| [2407-ci-on-a-starved-machine](2407-ci-on-a-starved-machine.md) | CI ran hundreds of clusters at once on a machine that had lost most of its cores |
