@@ -64,7 +64,6 @@ func (f *Fetcher) HandleStatus(member int, roundTrip time.Duration) {
 	sender := &f.sources[member]
 	sender.statusTime = f.Clock.Now
 	if roundTrip > 0 {
-		sender.minRoundTrip = min(cmp.Or(sender.minRoundTrip, roundTrip), roundTrip)
 		copy(sender.roundTrips[1:], sender.roundTrips[:])
 		sender.roundTrips[0] = roundTrip
 		if highest := slices.Max(sender.roundTrips[:]); slices.Min(sender.roundTrips[:]) > 0 {
@@ -75,7 +74,7 @@ func (f *Fetcher) HandleStatus(member int, roundTrip time.Duration) {
 
 // ForgetMember discards the confirmations of a member whose binding has ended (K6), and the measurements of its link.
 func (f *Fetcher) ForgetMember(member int) {
-	f.sources[member].minRoundTrip, f.sources[member].jitterBound, f.sources[member].windowBytes = 0, 0, 0
+	f.sources[member].jitterBound, f.sources[member].windowBytes = 0, 0
 	clear(f.sources[member].roundTrips[:])
 	for _, fetched := range f.log.ranges {
 		fetched.confirmations.Remove(member)

@@ -87,7 +87,7 @@ func (f *Fetcher) controlLinkRate() {
 func (f *Fetcher) isLiveTrafficQueueing() bool {
 	delayedCount := 0
 	for member, status := range f.Core.GetCountedStatuses() {
-		roundTrip, minRoundTrip := slices.Min(f.sources[member].roundTrips[:]), f.sources[member].minRoundTrip
+		roundTrip, minRoundTrip := slices.Min(f.sources[member].roundTrips[:]), f.Core.GetPeerMinRoundTrip(member)
 		isJitter := roundTrip <= f.sources[member].jitterBound
 		if status == nil || isJitter || roundTrip-minRoundTrip <= max(maxQueueDelay, minRoundTrip/2) {
 			continue

@@ -113,7 +113,7 @@ func (f *Fetcher) acceptResponse(key requestKey, byteCount int) *request {
 	}
 	sender.deliveredBytes += byteCount
 	latency := max(now.Sub(answered.sendTime), time.Millisecond)
-	sender.resizeWindow(sender.deliveredBytes-answered.sourceStartBytes, latency)
+	sender.resizeWindow(sender.deliveredBytes-answered.sourceStartBytes, latency, f.Core.GetPeerMinRoundTrip(key.member))
 	f.link.recordResponse(byteCount, answered.sendTime, now)
 	if !isExpired && key.kind == rangeRequest && now.Sub(answered.waitStartTime) > f.getRequestTimeout(key.kind) {
 		f.penalizeSource(key.member, answered.waitStartTime) // All later ranges have waited for this one.

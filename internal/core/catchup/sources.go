@@ -34,7 +34,6 @@ type source struct {
 	// windowBytes bounds the expected bytes of its open requests. It is zero before the first response.
 	windowBytes    int
 	deliveredBytes int
-	minRoundTrip   time.Duration
 	// roundTrips holds the latest samples. Only a standing queue, and no jitter, raises all of them.
 	roundTrips [4]time.Duration
 	// jitterBound is the lowest that the maximum of roundTrips has been, so the link reaches it without a queue.
@@ -48,8 +47,8 @@ func (s *source) getWindowBytes() int { return cmp.Or(s.windowBytes, initialSour
 
 // resizeWindow takes the bytes that the member has delivered during the latency of one request. A response that
 // arrives in time cannot shrink the window, because too few requests may have been open to fill it.
-func (s *source) resizeWindow(byteCount int, latency time.Duration) {
-	targetLatency := 2*s.minRoundTrip + sourceQueueDuration
+func (s *source) resizeWindow(byteCount int, latency, minRoundTrip time.Duration) {
+	targetLatency := 2*minRoundTrip + sourceQueueDuration
 	windowBytes := min(float64(byteCount)*targetLatency.Seconds()/latency.Seconds(), maxSourceWindowBytes)
 	if latency <= targetLatency {
 		s.windowBytes = max(s.getWindowBytes(), int(windowBytes))

@@ -235,12 +235,12 @@ func (c *Core) GetHead() Head { return c.head }
 // GetQueuedRequestCount returns the number of requests that wait for a commit.
 func (c *Core) GetQueuedRequestCount() int { return len(c.queue.entries) }
 
-// FindEarliestArrival returns when the first request of an uncommitted block was queued, or the current time if none
-// was.
+// FindEarliestArrival returns when a gateway first delivered a request of an uncommitted block, or else now.
 func (c *Core) FindEarliestArrival(block *operation.Block) time.Time {
 	earliestTime := c.Clock.Now
 	for _, request := range block.Requests {
-		if entry := c.queue.entries[request.Digest]; entry != nil && entry.arrivalTime.Before(earliestTime) {
+		entry := c.queue.entries[request.Digest]
+		if entry != nil && !entry.arrivalTime.IsZero() && entry.arrivalTime.Before(earliestTime) {
 			earliestTime = entry.arrivalTime
 		}
 	}

@@ -26,8 +26,9 @@ type peer struct {
 	transferEnd time.Time
 	// roundTrips holds the latest samples; their median ignores a single pause.
 	roundTrips []time.Duration
-	// minRoundTrip is the least sample of this binding, which no queue has lengthened.
-	minRoundTrip time.Duration
+	// minRoundTrip is the least sample of the current and the previous period, which no queue has lengthened.
+	// periodMinRoundTrip is that of the current one, which began at the running time periodStart.
+	minRoundTrip, periodMinRoundTrip, periodStart time.Duration
 	// linkDelay is by how much both the latest sample and the median exceed minRoundTrip.
 	linkDelay time.Duration
 	// resendTime is when the member last made progress or was sent votes again.
@@ -39,6 +40,8 @@ type peer struct {
 
 const (
 	roundTripSampleCount = 5
+	// A delay that lasts for two minRoundTripPeriod is a longer route, and no queue. Linux's TCP assumes the same.
+	minRoundTripPeriod = 150 * time.Second
 	// resendSpacing is the time per resent message. It keeps votes to a fifth of MinTransferRate.
 	resendSpacing = 8 * time.Millisecond
 )
@@ -75,13 +78,24 @@ func (c *Core) HandleStatus(member int, status *wire.Status, roundTrip time.Dura
 	}
 	sender.status, sender.hasSentStatus, sender.messageTime = status, true, c.Clock.getRunningTime()
 	if roundTrip > 0 {
-		sender.minRoundTrip = min(cmp.Or(sender.minRoundTrip, roundTrip), roundTrip)
-		sender.roundTrips = append(sender.roundTrips[max(0, len(sender.roundTrips)+1-roundTripSampleCount):], roundTrip)
-		sender.linkDelay = min(roundTrip, sender.getRoundTrip()) - sender.minRoundTrip
+		sender.addRoundTrip(roundTrip, sender.messageTime)
 	}
 	c.countStatuses()
 	c.resendMissingMessages(member)
 }
+
+func (p *peer) addRoundTrip(roundTrip, runningTime time.Duration) {
+	if runningTime-p.periodStart >= minRoundTripPeriod {
+		p.minRoundTrip, p.periodMinRoundTrip, p.periodStart = p.periodMinRoundTrip, 0, runningTime
+	}
+	p.periodMinRoundTrip = min(cmp.Or(p.periodMinRoundTrip, roundTrip), roundTrip)
+	p.minRoundTrip = min(cmp.Or(p.minRoundTrip, roundTrip), roundTrip)
+	p.roundTrips = append(p.roundTrips[max(0, len(p.roundTrips)+1-roundTripSampleCount):], roundTrip)
+	p.linkDelay = min(roundTrip, p.getRoundTrip()) - p.minRoundTrip
+}
+
+// GetPeerMinRoundTrip returns a member's round trip without queueing, or 0 if it is not known.
+func (c *Core) GetPeerMinRoundTrip(member int) time.Duration { return c.peers[member].minRoundTrip }
 
 // IsCounted reports whether a member's statements count toward thresholds (K3).
 func (c *Core) IsCounted(member int) bool {

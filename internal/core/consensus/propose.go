@@ -96,8 +96,11 @@ func (c *Core) isPipelineFull(window []*operation.Block) bool {
 	return sumCosts(c.backlog.blocks[c.findAnsweredSequence()-c.executedSequence:]) >= room
 }
 
-func (c *Core) getPipelineCost() int {
-	return min(pipelineCost+int(c.pacemaker.MinRoundTrip.Milliseconds())*pipelineCostPerMillisecond, windowCost)
+func (c *Core) getPipelineCost() int { return min(pipelineCost+c.getRoundTripCost(), windowCost) }
+
+// getRoundTripCost returns the cost of the requests that fill the network's round trip.
+func (c *Core) getRoundTripCost() int {
+	return int(c.pacemaker.MinRoundTrip.Milliseconds()) * pipelineCostPerMillisecond
 }
 
 // findAnsweredSequence returns the last committed block that delays no receipt, because this replica or a

@@ -92,6 +92,9 @@ func (c *Core) hasFullBlocks() bool {
 	if forwarded := c.monitor.forwarder.entries; len(forwarded) > 0 && forwarded[0].getLargeBytes() == 0 {
 		queueCost = min(queueCost, forwarded[0].arrivalQueueCost)
 	}
+	// Requests stay queued while their proposal and votes cross the network. A primary that delays its proposals adds to
+	// those, and must not make that count as a load.
+	queueCost -= min(c.getRoundTripCost(), c.queue.cost-c.queue.largeRequestBytes)
 	return max(queueCost, c.backlog.cost) >= operation.FullBlockCost || c.Clock.Now.Sub(c.monitor.fullBlockTime) < c.GetBaseTimeout()
 }
 
