@@ -1144,9 +1144,12 @@ func (x *Hints) GetIntervalMs() uint32 {
 
 // Asks which of the connection's subscriptions may have changed (R6).
 type WatchCheck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SetDigest     []byte                 `protobuf:"bytes,1,opt,name=set_digest,json=setDigest,proto3" json:"set_digest,omitempty"` // Of the IDs of the subscriptions that the client expects.
-	FromSequence  uint64                 `protobuf:"varint,2,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	SetDigest    []byte                 `protobuf:"bytes,1,opt,name=set_digest,json=setDigest,proto3" json:"set_digest,omitempty"` // Of the IDs of the subscriptions that the client expects.
+	FromSequence uint64                 `protobuf:"varint,2,opt,name=from_sequence,json=fromSequence,proto3" json:"from_sequence,omitempty"`
+	// The first and last ID of each range that the check does not cover, in ascending order. Those subscriptions may be
+	// in transit, so neither set_digest nor the status includes them.
+	PendingRanges []uint32 `protobuf:"varint,3,rep,packed,name=pending_ranges,json=pendingRanges,proto3" json:"pending_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1193,6 +1196,13 @@ func (x *WatchCheck) GetFromSequence() uint64 {
 		return x.FromSequence
 	}
 	return 0
+}
+
+func (x *WatchCheck) GetPendingRanges() []uint32 {
+	if x != nil {
+		return x.PendingRanges
+	}
+	return nil
 }
 
 type WatchStatus struct {
@@ -2374,12 +2384,13 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rsubscriptions\x18\x01 \x03(\rR\rsubscriptions\x12\x1c\n" +
 	"\tsequences\x18\x02 \x03(\x04R\tsequences\x12\x1f\n" +
 	"\vinterval_ms\x18\x03 \x01(\rR\n" +
-	"intervalMs\"P\n" +
+	"intervalMs\"w\n" +
 	"\n" +
 	"WatchCheck\x12\x1d\n" +
 	"\n" +
 	"set_digest\x18\x01 \x01(\fR\tsetDigest\x12#\n" +
-	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\"\xb9\x01\n" +
+	"\rfrom_sequence\x18\x02 \x01(\x04R\ffromSequence\x12%\n" +
+	"\x0epending_ranges\x18\x03 \x03(\rR\rpendingRanges\"\xb9\x01\n" +
 	"\vWatchStatus\x12!\n" +
 	"\fepoch_digest\x18\x01 \x01(\fR\vepochDigest\x12\"\n" +
 	"\rhas_equal_set\x18\x02 \x01(\bR\vhasEqualSet\x12\x1a\n" +

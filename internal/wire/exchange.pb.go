@@ -988,6 +988,9 @@ type HostRequest struct {
 	// statement as a decision of that member alone, with its result. It serves checks of the members.
 	AsksForAllResults bool `protobuf:"varint,7,opt,name=asks_for_all_results,json=asksForAllResults,proto3" json:"asks_for_all_results,omitempty"`
 	IsRepetition      bool `protobuf:"varint,8,opt,name=is_repetition,json=isRepetition,proto3" json:"is_repetition,omitempty"` // The host has sent these reads before, so first copies may precede them (F3).
+	// For bulk work without a write: how long the gateway may queue it, if it says so with RequestQueued (F5).
+	MaxWaitMs     uint32 `protobuf:"varint,12,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	StartsWatches bool   `protobuf:"varint,13,opt,name=starts_watches,json=startsWatches,proto3" json:"starts_watches,omitempty"` // With max_wait_ms: the request has subscriptions, or the first reads of watches (H3).
 	// For each read that asks for a MissingKey: its index in one byte, and an exchange.HeldKeys as two varints.
 	HeldKeys      []byte `protobuf:"bytes,20,opt,name=held_keys,json=heldKeys,proto3" json:"held_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1080,11 +1083,71 @@ func (x *HostRequest) GetIsRepetition() bool {
 	return false
 }
 
+func (x *HostRequest) GetMaxWaitMs() uint32 {
+	if x != nil {
+		return x.MaxWaitMs
+	}
+	return 0
+}
+
+func (x *HostRequest) GetStartsWatches() bool {
+	if x != nil {
+		return x.StartsWatches
+	}
+	return false
+}
+
 func (x *HostRequest) GetHeldKeys() []byte {
 	if x != nil {
 		return x.HeldKeys
 	}
 	return nil
+}
+
+// RequestQueued is a gateway's word that a request with max_wait_ms waits for spare capacity. It is repeated every
+// exchange.QueuedInterval.
+type RequestQueued struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestQueued) Reset() {
+	*x = RequestQueued{}
+	mi := &file_heptad_v1_exchange_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestQueued) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestQueued) ProtoMessage() {}
+
+func (x *RequestQueued) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_exchange_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestQueued.ProtoReflect.Descriptor instead.
+func (*RequestQueued) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RequestQueued) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
 }
 
 // MissingKey precedes the decision on a read whose result, by one member's word, needs a data key that the host lacks
@@ -1101,7 +1164,7 @@ type MissingKey struct {
 
 func (x *MissingKey) Reset() {
 	*x = MissingKey{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[9]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1176,7 @@ func (x *MissingKey) String() string {
 func (*MissingKey) ProtoMessage() {}
 
 func (x *MissingKey) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[9]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1189,7 @@ func (x *MissingKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKey.ProtoReflect.Descriptor instead.
 func (*MissingKey) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MissingKey) GetNumber() uint64 {
@@ -1176,7 +1239,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[10]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1251,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[10]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1264,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decision) GetNumber() uint64 {
@@ -1278,7 +1341,7 @@ type RequestEnd struct {
 
 func (x *RequestEnd) Reset() {
 	*x = RequestEnd{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[11]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1353,7 @@ func (x *RequestEnd) String() string {
 func (*RequestEnd) ProtoMessage() {}
 
 func (x *RequestEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[11]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1366,7 @@ func (x *RequestEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestEnd.ProtoReflect.Descriptor instead.
 func (*RequestEnd) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestEnd) GetNumber() uint64 {
@@ -1330,7 +1393,7 @@ type Reachability struct {
 
 func (x *Reachability) Reset() {
 	*x = Reachability{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[12]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1405,7 @@ func (x *Reachability) String() string {
 func (*Reachability) ProtoMessage() {}
 
 func (x *Reachability) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[12]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1418,7 @@ func (x *Reachability) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reachability.ProtoReflect.Descriptor instead.
 func (*Reachability) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Reachability) GetLinkedMembers() uint64 {
@@ -1381,7 +1444,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[13]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1456,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[13]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1469,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{13}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Notice) GetRoute() uint32 {
@@ -1471,7 +1534,7 @@ type HandshakePart struct {
 
 func (x *HandshakePart) Reset() {
 	*x = HandshakePart{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[14]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1546,7 @@ func (x *HandshakePart) String() string {
 func (*HandshakePart) ProtoMessage() {}
 
 func (x *HandshakePart) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[14]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1559,7 @@ func (x *HandshakePart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandshakePart.ProtoReflect.Descriptor instead.
 func (*HandshakePart) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HandshakePart) GetRoute() uint32 {
@@ -1549,7 +1612,7 @@ type RequestRow struct {
 
 func (x *RequestRow) Reset() {
 	*x = RequestRow{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[15]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1624,7 @@ func (x *RequestRow) String() string {
 func (*RequestRow) ProtoMessage() {}
 
 func (x *RequestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[15]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1637,7 @@ func (x *RequestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestRow.ProtoReflect.Descriptor instead.
 func (*RequestRow) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RequestRow) GetId() uint32 {
@@ -1672,7 +1735,7 @@ type AnswerRow struct {
 
 func (x *AnswerRow) Reset() {
 	*x = AnswerRow{}
-	mi := &file_heptad_v1_exchange_proto_msgTypes[16]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1747,7 @@ func (x *AnswerRow) String() string {
 func (*AnswerRow) ProtoMessage() {}
 
 func (x *AnswerRow) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_exchange_proto_msgTypes[16]
+	mi := &file_heptad_v1_exchange_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1760,7 @@ func (x *AnswerRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerRow.ProtoReflect.Descriptor instead.
 func (*AnswerRow) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_exchange_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AnswerRow) GetId() uint32 {
@@ -1854,7 +1917,7 @@ const file_heptad_v1_exchange_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\v2\x12.heptad.v1.RefusalR\arefusal\"'\n" +
 	"\n" +
 	"MemberLoad\x12\x19\n" +
-	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"\xc3\x02\n" +
+	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"\x8a\x03\n" +
 	"\vHostRequest\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\x04R\amembers\x12 \n" +
@@ -1864,8 +1927,12 @@ const file_heptad_v1_exchange_proto_rawDesc = "" +
 	"\x0favoided_members\x18\x05 \x01(\x04R\x0eavoidedMembers\x12!\n" +
 	"\fepoch_digest\x18\x06 \x01(\fR\vepochDigest\x12/\n" +
 	"\x14asks_for_all_results\x18\a \x01(\bR\x11asksForAllResults\x12#\n" +
-	"\ris_repetition\x18\b \x01(\bR\fisRepetition\x12\x1b\n" +
-	"\theld_keys\x18\x14 \x01(\fR\bheldKeys\"w\n" +
+	"\ris_repetition\x18\b \x01(\bR\fisRepetition\x12\x1e\n" +
+	"\vmax_wait_ms\x18\f \x01(\rR\tmaxWaitMs\x12%\n" +
+	"\x0estarts_watches\x18\r \x01(\bR\rstartsWatches\x12\x1b\n" +
+	"\theld_keys\x18\x14 \x01(\fR\bheldKeys\"'\n" +
+	"\rRequestQueued\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\"w\n" +
 	"\n" +
 	"MissingKey\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
@@ -1966,7 +2033,7 @@ func file_heptad_v1_exchange_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_exchange_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_heptad_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_heptad_v1_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_heptad_v1_exchange_proto_goTypes = []any{
 	(RequestClass)(0),        // 0: heptad.v1.RequestClass
 	(EndReason)(0),           // 1: heptad.v1.EndReason
@@ -1980,52 +2047,53 @@ var file_heptad_v1_exchange_proto_goTypes = []any{
 	(*SessionResult)(nil),    // 9: heptad.v1.SessionResult
 	(*MemberLoad)(nil),       // 10: heptad.v1.MemberLoad
 	(*HostRequest)(nil),      // 11: heptad.v1.HostRequest
-	(*MissingKey)(nil),       // 12: heptad.v1.MissingKey
-	(*Decision)(nil),         // 13: heptad.v1.Decision
-	(*RequestEnd)(nil),       // 14: heptad.v1.RequestEnd
-	(*Reachability)(nil),     // 15: heptad.v1.Reachability
-	(*Notice)(nil),           // 16: heptad.v1.Notice
-	(*HandshakePart)(nil),    // 17: heptad.v1.HandshakePart
-	(*RequestRow)(nil),       // 18: heptad.v1.RequestRow
-	(*AnswerRow)(nil),        // 19: heptad.v1.AnswerRow
-	(*Subscribe)(nil),        // 20: heptad.v1.Subscribe
-	(*WatchCheck)(nil),       // 21: heptad.v1.WatchCheck
-	(*BackupFetch)(nil),      // 22: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),       // 23: heptad.v1.AuditFetch
-	(*IssuerCheck)(nil),      // 24: heptad.v1.IssuerCheck
-	(*CertificateChain)(nil), // 25: heptad.v1.CertificateChain
-	(*MemberListUpdate)(nil), // 26: heptad.v1.MemberListUpdate
-	(*Refusal)(nil),          // 27: heptad.v1.Refusal
-	(*WatchStatus)(nil),      // 28: heptad.v1.WatchStatus
-	(*Hints)(nil),            // 29: heptad.v1.Hints
-	(*StatusReport)(nil),     // 30: heptad.v1.StatusReport
-	(*BackupPart)(nil),       // 31: heptad.v1.BackupPart
-	(*AuditPage)(nil),        // 32: heptad.v1.AuditPage
-	(*Binding)(nil),          // 33: heptad.v1.Binding
+	(*RequestQueued)(nil),    // 12: heptad.v1.RequestQueued
+	(*MissingKey)(nil),       // 13: heptad.v1.MissingKey
+	(*Decision)(nil),         // 14: heptad.v1.Decision
+	(*RequestEnd)(nil),       // 15: heptad.v1.RequestEnd
+	(*Reachability)(nil),     // 16: heptad.v1.Reachability
+	(*Notice)(nil),           // 17: heptad.v1.Notice
+	(*HandshakePart)(nil),    // 18: heptad.v1.HandshakePart
+	(*RequestRow)(nil),       // 19: heptad.v1.RequestRow
+	(*AnswerRow)(nil),        // 20: heptad.v1.AnswerRow
+	(*Subscribe)(nil),        // 21: heptad.v1.Subscribe
+	(*WatchCheck)(nil),       // 22: heptad.v1.WatchCheck
+	(*BackupFetch)(nil),      // 23: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),       // 24: heptad.v1.AuditFetch
+	(*IssuerCheck)(nil),      // 25: heptad.v1.IssuerCheck
+	(*CertificateChain)(nil), // 26: heptad.v1.CertificateChain
+	(*MemberListUpdate)(nil), // 27: heptad.v1.MemberListUpdate
+	(*Refusal)(nil),          // 28: heptad.v1.Refusal
+	(*WatchStatus)(nil),      // 29: heptad.v1.WatchStatus
+	(*Hints)(nil),            // 30: heptad.v1.Hints
+	(*StatusReport)(nil),     // 31: heptad.v1.StatusReport
+	(*BackupPart)(nil),       // 32: heptad.v1.BackupPart
+	(*AuditPage)(nil),        // 33: heptad.v1.AuditPage
+	(*Binding)(nil),          // 34: heptad.v1.Binding
 }
 var file_heptad_v1_exchange_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.RequestContent.class:type_name -> heptad.v1.RequestClass
 	5,  // 1: heptad.v1.RequestControl.channel_proofs:type_name -> heptad.v1.ChannelProof
 	6,  // 2: heptad.v1.RequestControl.sessions:type_name -> heptad.v1.SessionProof
-	20, // 3: heptad.v1.RequestControl.subscriptions:type_name -> heptad.v1.Subscribe
-	21, // 4: heptad.v1.RequestControl.watch_check:type_name -> heptad.v1.WatchCheck
-	22, // 5: heptad.v1.RequestControl.backup_fetch:type_name -> heptad.v1.BackupFetch
-	23, // 6: heptad.v1.RequestControl.audit_fetch:type_name -> heptad.v1.AuditFetch
-	24, // 7: heptad.v1.RequestControl.issuer_check:type_name -> heptad.v1.IssuerCheck
-	25, // 8: heptad.v1.SessionProof.chain:type_name -> heptad.v1.CertificateChain
+	21, // 3: heptad.v1.RequestControl.subscriptions:type_name -> heptad.v1.Subscribe
+	22, // 4: heptad.v1.RequestControl.watch_check:type_name -> heptad.v1.WatchCheck
+	23, // 5: heptad.v1.RequestControl.backup_fetch:type_name -> heptad.v1.BackupFetch
+	24, // 6: heptad.v1.RequestControl.audit_fetch:type_name -> heptad.v1.AuditFetch
+	25, // 7: heptad.v1.RequestControl.issuer_check:type_name -> heptad.v1.IssuerCheck
+	26, // 8: heptad.v1.SessionProof.chain:type_name -> heptad.v1.CertificateChain
 	8,  // 9: heptad.v1.MemberMessage.bindings:type_name -> heptad.v1.BindingSet
-	26, // 10: heptad.v1.MemberMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	27, // 10: heptad.v1.MemberMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
 	9,  // 11: heptad.v1.MemberMessage.sessions:type_name -> heptad.v1.SessionResult
-	27, // 12: heptad.v1.MemberMessage.refusal:type_name -> heptad.v1.Refusal
-	27, // 13: heptad.v1.MemberMessage.subscription_refusal:type_name -> heptad.v1.Refusal
-	28, // 14: heptad.v1.MemberMessage.watch_status:type_name -> heptad.v1.WatchStatus
-	29, // 15: heptad.v1.MemberMessage.hints:type_name -> heptad.v1.Hints
+	28, // 12: heptad.v1.MemberMessage.refusal:type_name -> heptad.v1.Refusal
+	28, // 13: heptad.v1.MemberMessage.subscription_refusal:type_name -> heptad.v1.Refusal
+	29, // 14: heptad.v1.MemberMessage.watch_status:type_name -> heptad.v1.WatchStatus
+	30, // 15: heptad.v1.MemberMessage.hints:type_name -> heptad.v1.Hints
 	10, // 16: heptad.v1.MemberMessage.load:type_name -> heptad.v1.MemberLoad
-	30, // 17: heptad.v1.MemberMessage.status_report:type_name -> heptad.v1.StatusReport
-	31, // 18: heptad.v1.MemberMessage.backup_part:type_name -> heptad.v1.BackupPart
-	32, // 19: heptad.v1.MemberMessage.audit_page:type_name -> heptad.v1.AuditPage
-	33, // 20: heptad.v1.BindingSet.bindings:type_name -> heptad.v1.Binding
-	27, // 21: heptad.v1.SessionResult.refusal:type_name -> heptad.v1.Refusal
+	31, // 17: heptad.v1.MemberMessage.status_report:type_name -> heptad.v1.StatusReport
+	32, // 18: heptad.v1.MemberMessage.backup_part:type_name -> heptad.v1.BackupPart
+	33, // 19: heptad.v1.MemberMessage.audit_page:type_name -> heptad.v1.AuditPage
+	34, // 20: heptad.v1.BindingSet.bindings:type_name -> heptad.v1.Binding
+	28, // 21: heptad.v1.SessionResult.refusal:type_name -> heptad.v1.Refusal
 	1,  // 22: heptad.v1.RequestEnd.reason:type_name -> heptad.v1.EndReason
 	2,  // 23: heptad.v1.Notice.rejection:type_name -> heptad.v1.Rejection
 	2,  // 24: heptad.v1.AnswerRow.rejection:type_name -> heptad.v1.Rejection
@@ -2058,7 +2126,7 @@ func file_heptad_v1_exchange_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_exchange_proto_rawDesc), len(file_heptad_v1_exchange_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,3 +30,4 @@ Subscriptions and snapshots. [The main index](../README.md) lists the key decisi
 | [1595-watches-behind-lists](1595-watches-behind-lists.md) | Skipped lists overtook the reads of watches |
 | [2480-a-core-for-watches](2480-a-core-for-watches.md) | A core for a host's watches: bulk starts, shared cursors and gaps |
 | [2481-subscriptions-without-pointers](2481-subscriptions-without-pointers.md) | Subscriptions without pointers, and checks of only those that changed |
+| [2640-bulk-work-waits](2640-bulk-work-waits.md) | The start of a fleet's watches waits at the gateway, and checks omit subscriptions in transit |

@@ -34,7 +34,9 @@ const (
 // Each class has its own windows and queue.
 type admission struct {
 	queues [queueCount]classQueue
-	spare  spareCapacity
+	// firstReadSpare limits classFirstReads, and spare the other bulk requests and the repeated reads.
+	spare, firstReadSpare spareCapacity
+	waiting               waitingTotals
 	// flows holds those below the classes that are not empty.
 	flows map[flowKey]*flow
 	// anonymousBytes is the part of retainedBytes that hosts without an account hold.
@@ -49,13 +51,9 @@ const (
 	queueCount    = classCount + 1
 )
 
-// isLimited reports a queue that gets only the spareCapacity.
-func (i queueIndex) isLimited() bool {
-	return i == repeatedReads || i == queueIndex(wire.RequestClass_REQUEST_CLASS_BULK)
-}
-
 type classQueue struct {
-	root fairqueue.Flow[*request]
+	root         fairqueue.Flow[*request]
+	requestCount int
 	// busyTime is when the queue stopped being empty.
 	busyTime instant
 }
@@ -121,6 +119,7 @@ func (r *request) admit() {
 	key.route = r.host.route
 	r.flow, r.queueEntry.Value = g.findOrAddFlow(key, r.flow), r
 	r.flow.PushEntry(&r.queueEntry)
+	r.startWaiting()
 	r.waitForRoom()
 }
 
@@ -143,6 +142,7 @@ func (g *Gateway) findOrAddFlow(key flowKey, parent *flow) *flow {
 }
 
 func (r *request) leaveQueue() {
+	r.endWaiting()
 	r.flow.Remove(&r.queueEntry)
 	for ; r.flow != nil && r.flow.IsEmpty(); r.flow = r.flow.parent {
 		delete(r.gateway.admission.flows, r.flow.key)
@@ -154,12 +154,12 @@ func (r *request) leaveQueue() {
 func (r *request) waitForRoom() {
 	g := r.gateway
 	overloadTime := g.admission.queues[r.queue].busyTime + maxBurstWait
-	refusalTime := max(overloadTime, r.arrivalTime+overloadWaitFactor*targetDelays[r.class])
+	refusalTime := max(overloadTime, r.arrivalTime+max(r.maxWait, overloadWaitFactor*targetDelays[r.class]))
 	if g.now < refusalTime && !r.host.isClosed() {
-		g.requests.wakeAt(r, refusalTime)
+		g.requests.wakeAt(r, min(refusalTime, r.reportWaiting()))
 		return
 	}
-	if !r.queue.isLimited() {
+	if g.admission.findSpare(r.queue) == nil {
 		for member := range g.statistics.LinkedMembers.All() {
 			g.links[member].windows[r.class].recordRefusal(g.now)
 		}
@@ -175,8 +175,8 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 		for root := &g.admission.queues[index].root; !root.IsEmpty(); {
 			r, _ := root.Peek()
 			if !r.hasRoom() {
-				if spare := &g.admission.spare; r.queue.isLimited() && spare.credit < 0 {
-					wakeTime = g.now + time.Millisecond + time.Duration(-spare.credit/spare.rate*float64(time.Second))
+				if spare := g.admission.findSpare(r.queue); spare != nil && spare.credit < 0 {
+					wakeTime = min(wakeTime, g.now+spare.getDelay())
 				}
 				break
 			}
@@ -191,7 +191,7 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 // hasRoom does not look at whom the request names, so that none for a slow member can block its class.
 func (r *request) hasRoom() bool {
 	g := r.gateway
-	return (!r.queue.isLimited() || g.hasSpareCapacity()) &&
+	return g.hasSpareCapacity(r.queue) &&
 		g.hasQuorumOfCreditors(func(l *link) bool { return l.windows[r.class].hasRoom() && !l.isBacklogged(r.class) })
 }
 
@@ -208,7 +208,7 @@ func (g *Gateway) hasQuorumOfCreditors(isMatch func(*link) bool) bool {
 }
 
 func (l *link) isBacklogged(class wire.RequestClass) bool {
-	if class == wire.RequestClass_REQUEST_CLASS_BULK {
+	if isBulkClass(class) {
 		return l.outbox.Sink.GetQueuedBytes() > maxLinkBacklogBytes/2
 	}
 	return l.outbox.Sink.GetQueuedBytes() > maxLinkBacklogBytes

@@ -23,8 +23,8 @@ type Host struct {
 	route  uint32
 	outbox exchange.Outbox
 	// account is zero until f+1 members have reported it.
-	account                         exchange.Account
-	openRequestCount, retainedBytes int
+	account                                              exchange.Account
+	openRequestCount, waitingRequestCount, retainedBytes int
 	// reportedLinks is the last wire.Reachability that the host was sent.
 	reportedLinks quorum.MemberSet
 	isDue         bool

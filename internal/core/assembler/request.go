@@ -71,6 +71,9 @@ type request struct {
 
 	flow       *flow
 	queueEntry fairqueue.Entry[*request]
+	// maxWait is zero unless the request may wait for long. reportTime is when its host is next told of that.
+	maxWait    time.Duration
+	reportTime instant
 
 	// endTime is the latest time of the current state. firstAnswerTime is never before that answer.
 	arrivalTime, startTime, firstAnswerTime, endTime instant
@@ -136,6 +139,7 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	if content.MinSequence != 0 && r.class != wire.RequestClass_REQUEST_CLASS_BULK {
 		r.class = classWaiting
 	}
+	r.applyWaitLimit(header, content)
 	if r.queue = queueIndex(r.class); header.IsRepetition && r.class == wire.RequestClass_REQUEST_CLASS_READ {
 		r.queue = repeatedReads
 	}

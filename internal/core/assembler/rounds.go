@@ -11,6 +11,10 @@ import (
 // avoidedDelay is how long a quorum with avoided members waits for one without them. It covers a far member.
 const avoidedDelay = 150 * time.Millisecond
 
+// firstReadResultMargin is added to the time of a source of first reads. It alone reads their many values, most of them
+// from its disk, and another source would have to repeat that.
+const firstReadResultMargin = 200 * time.Millisecond
+
 // rounds is whom a request has asked for what (R5). It affects progress, never safety.
 type rounds struct {
 	// asked were sent a first row on their current links, and lost on an earlier one.
@@ -37,13 +41,12 @@ func (r *rounds) getUnanswered() quorum.MemberSet { return r.asked &^ r.answered
 func (r *request) start() {
 	g := r.gateway
 	ranking := g.getRanking()
-	g.admission.spare.recordStart(r)
+	g.admission.recordStart(r)
 	r.state, r.startTime, r.endTime = open, g.now, g.now+readLifetime
-	if r.kind == writeRequest || r.class == wire.RequestClass_REQUEST_CLASS_BULK {
+	if r.kind == writeRequest || isBulkClass(r.class) {
 		r.endTime = g.now + writeLifetime
 	}
-	r.acceptsUpdates = r.kind == readRequest && r.class != wire.RequestClass_REQUEST_CLASS_BULK &&
-		ranking.quorumLatency > minUpdateLatency
+	r.acceptsUpdates = r.kind == readRequest && !isBulkClass(r.class) && ranking.quorumLatency > minUpdateLatency
 	reachable, isWrite := r.named&g.statistics.LinkedMembers, r.kind == writeRequest
 	for member := range reachable.All() {
 		if l := g.links[member]; l.isBacklogged(r.class) || (r.isSkippable && l.windows[r.class].isExceeded()) {
@@ -119,6 +122,9 @@ func (r *request) sendRow(member int) {
 	if row.IncludesResults {
 		// Each further source gets a longer margin, because the results may be large.
 		margin := lateMargin * time.Duration(1+2*r.owing.GetCount())
+		if r.class == classFirstReads {
+			margin += firstReadResultMargin
+		}
 		state.resultDeadline = g.now + l.health.latency + l.health.latency/4 + margin
 		r.sources.Add(member)
 		r.owing.Add(member)

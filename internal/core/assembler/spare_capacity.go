@@ -19,6 +19,14 @@ const (
 	maxSpareDecrease = 8
 	spareIncrease    = 1.1
 	maxSpareRate     = 1e7
+	// Members that lose their processors for moments look saturated at any load, so the first reads of watches have a
+	// higher minimum, which a congestion divides. Those of a whole fleet can come at once, so their rate grows only
+	// while they wait.
+	minFirstReadShare         = 1.0 / 4
+	minFirstReadRate          = 16
+	congestedFirstReadDivisor = 4
+	// maxLoneRequestCount is what one host sends.
+	maxLoneRequestCount = 2
 )
 
 // spareCapacity limits the bulk requests and the repeated reads to the rate that the first copies of small reads leave
@@ -34,40 +42,88 @@ type spareCapacity struct {
 	firstCopyCost, spareCost int
 }
 
-// hasSpareCapacity reports whether a request of a limited queue may start now.
-func (g *Gateway) hasSpareCapacity() bool {
-	c := &g.admission.spare
+// findSpare returns the limit of a queue, or nil if it has none.
+func (a *admission) findSpare(queue queueIndex) *spareCapacity {
+	switch queue {
+	case repeatedReads, queueIndex(wire.RequestClass_REQUEST_CLASS_BULK):
+		return &a.spare
+	case queueIndex(classFirstReads):
+		return &a.firstReadSpare
+	}
+	return nil
+}
+
+// hasSpareCapacity reports whether the queue's limit, if any, lets a request start now.
+func (g *Gateway) hasSpareCapacity(queue queueIndex) bool {
+	c := g.admission.findSpare(queue)
+	if c == nil {
+		return true
+	}
 	if g.now-c.startTime >= windowInterval {
-		c.finishInterval(g.now, g.isSaturated())
+		g.finishSpareInterval(c)
 	}
 	c.credit = min(c.credit+c.rate*(g.now-c.creditTime).Seconds(), c.rate*windowInterval.Seconds())
 	c.creditTime = g.now
+	if c.credit < 0 && g.isLoneFirstRead(queue) {
+		c.credit = 0
+	}
 	return c.credit >= 0
 }
 
-func (c *spareCapacity) finishInterval(now instant, isSaturated bool) {
-	duration := now - c.startTime
-	if isSaturated {
-		c.rate = max(c.rate/maxSpareDecrease, min(c.rate, float64(c.spareCost)/duration.Seconds())/2)
-	} else {
+// getDelay returns the time until a negative credit is repaid, or until the rate may have changed.
+func (c *spareCapacity) getDelay() time.Duration {
+	return min(time.Millisecond+time.Duration(-c.credit/c.rate*float64(time.Second)), windowInterval)
+}
+
+func (g *Gateway) finishSpareInterval(c *spareCapacity) {
+	duration, isForFirstReads := g.now-c.startTime, c == &g.admission.firstReadSpare
+	usedRate, firstCopyRate := float64(c.spareCost)/duration.Seconds(), float64(c.firstCopyCost)/duration.Seconds()
+	switch {
+	case g.isOverloaded() || g.isSaturated():
+		c.rate = max(c.rate/maxSpareDecrease, min(c.rate, usedRate)/2)
+	case isForFirstReads && g.admission.queues[classFirstReads].root.IsEmpty():
+		c.rate = min(c.rate, 2*usedRate)
+	default:
 		c.rate *= math.Pow(spareIncrease, float64(duration/windowInterval))
 	}
-	c.rate = min(max(c.rate, minSpareRate+minSpareShare*float64(c.firstCopyCost)/duration.Seconds()), maxSpareRate)
-	c.startTime, c.firstCopyCost, c.spareCost = now, 0, 0
+	minRate := minSpareRate + minSpareShare*firstCopyRate
+	if isForFirstReads {
+		minRate = minFirstReadRate + minFirstReadShare*firstCopyRate
+	}
+	if isForFirstReads && (g.isOverloaded() || !g.hasCalmQuorum()) {
+		minRate /= congestedFirstReadDivisor
+	}
+	c.rate = min(max(c.rate, minRate), maxSpareRate)
+	c.startTime, c.firstCopyCost, c.spareCost = g.now, 0, 0
+}
+
+// isLoneFirstRead reports first reads that are not part of a fleet's, and so need no credit.
+func (g *Gateway) isLoneFirstRead(queue queueIndex) bool {
+	return queue == queueIndex(classFirstReads) && g.admission.queues[queue].requestCount <= maxLoneRequestCount &&
+		!g.isOverloaded() && g.hasQuorumOfCreditors(func(l *link) bool { return l.windows[queue].openCost == 0 })
 }
 
 // recordStart takes an admitted request.
-func (c *spareCapacity) recordStart(r *request) {
-	if r.queue.isLimited() {
+func (a *admission) recordStart(r *request) {
+	if c := a.findSpare(r.queue); c != nil {
 		c.credit, c.spareCost = c.credit-float64(r.cost), c.spareCost+r.cost
 	} else if r.class == wire.RequestClass_REQUEST_CLASS_READ {
-		c.firstCopyCost += r.cost
+		a.spare.firstCopyCost += r.cost
+		a.firstReadSpare.firstCopyCost += r.cost
 	}
 }
 
-// isSaturated reports that small reads wait for room, or that no quorum of creditors has answered them without a queue.
+const smallReads = wire.RequestClass_REQUEST_CLASS_READ
+
+// isOverloaded reports that small reads wait for room.
+func (g *Gateway) isOverloaded() bool { return !g.admission.queues[smallReads].root.IsEmpty() }
+
+// isSaturated reports that no quorum of creditors has answered small reads without a queue.
 func (g *Gateway) isSaturated() bool {
-	const class = wire.RequestClass_REQUEST_CLASS_READ
-	return !g.admission.queues[class].root.IsEmpty() ||
-		!g.hasQuorumOfCreditors(func(l *link) bool { return g.now >= l.windows[class].saturationEndTime })
+	return !g.hasQuorumOfCreditors(func(l *link) bool { return g.now >= l.windows[smallReads].saturationEndTime })
+}
+
+// hasCalmQuorum reports that a quorum of creditors has not been congested for calmPeriod.
+func (g *Gateway) hasCalmQuorum() bool {
+	return g.hasQuorumOfCreditors(func(l *link) bool { return g.now >= l.windows[smallReads].calmTime })
 }

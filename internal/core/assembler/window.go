@@ -29,12 +29,23 @@ const (
 	// classWaiting replaces the class of a small request with a minimum sequence. A member may hold such rows for a second
 	// at no cost to their host, so they must fill no window that other requests need.
 	classWaiting = wire.RequestClass(exchange.ClassCount)
-	classCount   = exchange.ClassCount + 1
+	// classFirstReads replaces the class of the bulk reads that start watches, and classSubscriptions that of a bulk
+	// control with subscriptions. A fleet's start is long, and must delay neither lists nor repairs (H3).
+	classFirstReads    = classWaiting + 1
+	classSubscriptions = classWaiting + 2
+	classCount         = exchange.ClassCount + 3
 )
+
+// isBulkClass reports a class whose requests the members take for REQUEST_CLASS_BULK.
+func isBulkClass(class wire.RequestClass) bool {
+	return class == wire.RequestClass_REQUEST_CLASS_BULK || class == classFirstReads || class == classSubscriptions
+}
 
 // targetDelays is the queueing delay at a member that an overload settles at, by class.
 var targetDelays = [classCount]time.Duration{
 	classWaiting:                               10 * time.Millisecond,
+	classFirstReads:                            30 * time.Millisecond,
+	classSubscriptions:                         100 * time.Millisecond,
 	wire.RequestClass_REQUEST_CLASS_READ:       10 * time.Millisecond,
 	wire.RequestClass_REQUEST_CLASS_REVOCATION: 50 * time.Millisecond,
 	wire.RequestClass_REQUEST_CLASS_WRITE:      30 * time.Millisecond,

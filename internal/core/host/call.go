@@ -40,6 +40,9 @@ func (h *Host) StartCalls(now time.Time, session *Session, control *wire.Request
 		b.addOperation(&call.Operation, 0)
 	}
 	h.budget.recordFirstCopy()
+	if control.WatchCheck != nil {
+		h.sessions.lastCheck = control.WatchCheck
+	}
 	if current := h.gateways.current; control.WatchCheck != nil && current != nil && !h.hasWithheldHints() {
 		current.withheldMembers = 0 // The failures of links at different times must not add up.
 	}
@@ -243,7 +246,7 @@ func (h *Host) handleCallNotice(b *batch, r *request, member int, message *wire.
 		h.recordDecision(b, r, 0)
 	}
 	if status := message.WatchStatus; status != nil && !status.HasEqualSet {
-		if b.subscriptionVersion == h.sessions.subscriptionVersion && h.sessions.firstReadCount == 0 {
+		if b.subscriptionVersion == h.sessions.subscriptionVersion {
 			h.scheduleRepair(member)
 		}
 	}

@@ -72,7 +72,6 @@ func (h *Host) addSubscription(subscription Subscription) bool {
 // endFirstRead has the read's subscription sent alone, unless a quorum has answered the request that carried it.
 func (h *Host) endFirstRead(read *Read) {
 	set := &h.sessions
-	set.firstReadCount--
 	set.subscriptionVersion++
 	if read.Epoch == nil {
 		set.changes.subscriptions = append(set.changes.subscriptions, read.Subscription.ID)
@@ -208,6 +207,7 @@ func (h *Host) sendControlRequest(job *controlJob, members quorum.MemberSet) {
 	e.content.Class = wire.RequestClass_REQUEST_CLASS_READ
 	if len(control.Subscriptions) > 0 || len(control.EndedSubscriptions) > 0 || control.ReplacesSubscriptions {
 		e.content.Class = wire.RequestClass_REQUEST_CLASS_BULK
+		e.request.MaxWaitMs, e.request.StartsWatches = uint32(firstReadWaitPeriod.Milliseconds()), true
 	}
 	number := h.sendUnanswered(e, h.gateways.current, members)
 	if !job.isRepair && len(control.Subscriptions) > 0 {
@@ -222,6 +222,9 @@ func (h *Host) encodeSubscriptions(e *encoder, job *controlJob, members quorum.M
 			// A repair has sent the proofs before.
 			if !job.isRepair && !h.proveSession(e, s.Session, members, false) {
 				return
+			}
+			if job.isRepair && quorum.IsCoveredByCheck(h.sessions.lastCheck, s.ID) {
+				s.FromSequence = max(s.FromSequence, h.sessions.lastCheck.FromSequence)
 			}
 			e.addSubscription(&s)
 		}

@@ -57,6 +57,11 @@ func (h *Host) handleItem(connection *Connection, kind exchange.Kind, payload []
 		if err = end.UnmarshalVTUnsafe(payload); err == nil {
 			h.handleRequestEnd(connection, &end)
 		}
+	case exchange.KindRequestQueued:
+		var report wire.RequestQueued
+		if err = report.UnmarshalVTUnsafe(payload); err == nil {
+			h.handleRequestQueued(connection, &report)
+		}
 	case exchange.KindReachability:
 		var reachability wire.Reachability
 		if err = reachability.UnmarshalVTUnsafe(payload); err == nil {
@@ -85,7 +90,7 @@ func (h *Host) handleRequestEnd(connection *Connection, end *wire.RequestEnd) {
 		}
 	}
 	for _, b := range h.batches {
-		if r := b.findRequest(end.Number); r != nil && r.connection == connection && !r.isEnded {
+		if r := b.findRequest(end.Number); r != nil && r.connection == connection && !r.isEnded && !h.renewWait(b, r) {
 			if r.isEnded, r.endReason = true, end.Reason; r.isRefused() {
 				h.budget.refusalTime = h.now
 			}

@@ -435,6 +435,7 @@ func (h *Host) swapGateways() {
 	}
 	for _, current := range h.lanes {
 		current.duration, current.minDuration = 0, 0
+		current.wait.end()
 	}
 	for _, b := range h.batches {
 		b.endRace()

@@ -18,9 +18,9 @@ const (
 	gets
 	// keyChecks confirm and fetch data keys (S3, S4), and admit logins.
 	keyChecks
-	// watchReads read the changes of running watches.
+	// watchReads are those of running watches. Members may hold them for a block, so they share no request with gets.
 	watchReads
-	// firstReads are the gets that carry the subscriptions of new watches (H3).
+	// firstReads start new watches (H3).
 	firstReads
 	// bulkReads are all other reads, and the gets of a session whose last value was large.
 	bulkReads
@@ -71,6 +71,7 @@ type lane struct {
 	deferred                                  operationFlow
 	queuedCount, deferredCount, deferredBytes int
 	load                                      laneLoad
+	wait                                      laneWait
 
 	// batchCount covers the batches in the window. repetition is the one that was filled from failed, or nil.
 	batchCount int

@@ -75,7 +75,12 @@ func (h *Host) handleRejection(connection *Connection, member int, notice *wire.
 		h.scheduleRepair(member)
 	}
 	for _, b := range h.batches {
-		if r := b.findRequest(notice.Number); r != nil && r.connection == connection && b.control != nil {
+		r := b.findRequest(notice.Number)
+		if r == nil || r.connection != connection {
+			continue
+		}
+		r.wasShed = r.wasShed || notice.Rejection == wire.Rejection_REJECTION_OVERLOADED
+		if b.control != nil {
 			h.rejectCall(b, r, member, notice.Rejection)
 		}
 	}

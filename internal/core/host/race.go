@@ -104,6 +104,9 @@ func (h *Host) getCopyFailureTime(b *batch) time.Time {
 	if b.attempt != nil { // A view change must not make every host dial.
 		delay = max(delay, minBatchLifetime)
 	}
+	if !b.spare.queuedTime.IsZero() {
+		return b.spare.queuedTime.Add(queuedLease + delay)
+	}
 	return b.spare.sendTime.Add(delay)
 }
 
@@ -205,13 +208,14 @@ func (h *Host) judgePendingCopy(b *batch) {
 	isNeeded := b.openCount > 0 || (b.race.isSample && b.hasProgress)
 	// In an overload every gateway refuses a part of the requests, and a dial would only add to it.
 	isOverload := false
-	if b.spare.isRefused() {
+	if (b.spare.isRefused() || b.spare.wasShed) && !h.isStarved(b.lane) {
 		b.lane.refusedCopyCount++
 		isServed := h.now.Sub(h.decisionTime) < maxExcusedDuration && b.lane.refusedCopyCount < maxRefusedCopyCount
 		isOverload = isServed || h.now.Sub(b.lane.decisionTime) < maxExcusedDuration
 	}
 	if isNeeded && !isOverload && !b.isSingleCall() {
 		b.spare.connection.hasFailed = true
+		h.postponeStarvation(b)
 	}
 }
 
@@ -228,6 +232,9 @@ func (h *Host) isGatewayExcused(b *batch) bool {
 	isUnreachable := b.original.isEnded && b.original.endReason == wire.EndReason_END_REASON_UNREACHABLE
 	if b.isSingleCall() || (isUnreachable && h.now.Before(h.gateways.linkGraceTime)) {
 		return true
+	}
+	if !b.original.queuedTime.IsZero() {
+		return h.isQueueExcused(b)
 	}
 	current, unloaded, maxDuration := h.gateways.current, b.race.promptMembers, maxExcusedDuration
 	if b.original.isRefused() {
@@ -254,11 +261,12 @@ func (h *Host) recordDecision(b *batch, r *request, slot int) {
 	}
 	if r == &b.original {
 		h.gateways.rotationDelay = 0
+		b.lane.wait.end()
 		if b.race.originalDuration == 0 {
 			b.race.originalDuration = h.now.Sub(r.sendTime)
 		}
 		if !b.hasProgress {
-			b.lane.recordDuration(h.now.Sub(r.sendTime))
+			b.lane.recordDuration(h.now.Sub(getLaterTime(r.sendTime, r.queuedTime)))
 		}
 	}
 	b.hasProgress = true

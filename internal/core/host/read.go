@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A batch takes no further read once it has fullReadBytes, or in the bulk lane maxBulkReadCount reads.
+	// A batch takes no further read once it has fullReadBytes, or maxBulkReadCount reads that may be costly.
 	fullReadBytes    = 20 << 10
 	maxBulkReadCount = 16
 	// largeResultBytes moves a session's next get to the bulk lane.
@@ -29,6 +29,9 @@ type Read struct {
 	WatchSessions []*Session
 	// Subscription, if set, is made as by Subscribe. It travels with the read, and so is repeated with it.
 	Subscription *Subscription
+	// StartsWatch marks the read that precedes the subscription of a watch of changes.
+	StartsWatch bool
+	isExempt    bool
 	// keyFetcher, unless it is nil, returns in at most one MissingKey, whose version is not among heldKeys.
 	keyFetcher KeyFetcher
 	heldKeys   exchange.HeldKeys
@@ -44,14 +47,16 @@ type Read struct {
 func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt bool) {
 	h.now = now
 	kind, query := bulkReads, read.Message.Query
+	isSmallGet := query.GetGet() != nil && !session.hasLargeValues
 	switch waitingGets := h.lanes[gets]; {
 	case read.Subscription != nil:
 		kind = firstReads
 		h.addSubscription(*read.Subscription)
-		h.sessions.firstReadCount++
-	case query == nil:
+	case query == nil, isExempt && query.GetHead() != nil, isSmallGet && read.Message.ThroughSequence != 0:
 		kind = watchReads
-	case query.GetGet() != nil && !session.hasLargeValues:
+	case read.StartsWatch:
+		kind = firstReads
+	case isSmallGet:
 		kind = gets
 	case !query.IsPrerequisite():
 	case waitingGets.queuedCount > 0 && waitingGets.batchCount < laneLimits[gets].promptCount: // They are about to leave.
@@ -61,17 +66,18 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	}
 	h.statistics.ReadCount++
 	// A read of the membership precedes the revocation of a signing key.
-	read.read, read.isRefusable = read, !isExempt && query.GetMembership() == nil
+	read.read, read.isExempt, read.isRefusable = read, isExempt, !isExempt && query.GetMembership() == nil
 	h.queueOperation(&read.Operation, session, h.lanes[kind])
 }
 
 // fillReadBatch takes the result of peekOperation.
 func (h *Host) fillReadBatch(b *batch, source *operationFlow, first *Operation) {
-	maxLength, totalBytes, proofs := wire.MaxFrameLength, 0, proofAllowance{}
-	if b.lane.kind == bulkReads {
-		maxLength = maxBulkReadCount
-	}
-	for next := first; next != nil && len(b.operations) < maxLength; next = h.peekOperation(b.lane, source) {
+	totalBytes, bulkCount, proofs := 0, 0, proofAllowance{}
+	isFull := func() bool { return len(b.operations) == wire.MaxFrameLength || bulkCount == maxBulkReadCount }
+	for next := first; next != nil && !isFull(); next = h.peekOperation(b.lane, source) {
+		if b.lane.kind == bulkReads || next.read.StartsWatch {
+			bulkCount++
+		}
 		byteCount := next.read.Message.SizeVT()
 		totalBytes += byteCount
 		if canProve := proofs.addSession(h, next.session); next != first && (!canProve || totalBytes > fullReadBytes) {

@@ -29,6 +29,9 @@ type request struct {
 	epoch     *membership.Epoch
 	sendTime  time.Time
 	byteCount int
+	// maxWait is wire.HostRequest.MaxWaitMs. queuedTime, unless it is zero, is that of the last wire.RequestQueued.
+	maxWait    time.Duration
+	queuedTime time.Time
 	// slots holds the batch's slot for each read of the request.
 	slots   []uint8
 	decided slotSet
@@ -40,6 +43,8 @@ type request struct {
 	// isEnded and endReason are the gateway's word.
 	endReason wire.EndReason
 	isEnded   bool
+	// wasShed is its word that a member has rejected the request for its load.
+	wasShed bool
 	// needsResend is set if a request with another number, proofs or avoided members may succeed.
 	needsResend bool
 	hasProofs   bool
@@ -118,6 +123,7 @@ func (h *Host) sendRequest(b *batch, r *request, connection *Connection) {
 		e.content.Reads, e.content.Write, r.byteCount, r.isPrelude = nil, nil, e.proofBytes, true
 		e.content.Class, e.control.Subscriptions = wire.RequestClass_REQUEST_CLASS_SESSION, nil
 	}
+	e.allowWaiting(b, r)
 	check := h.attachWatchCheck(e, b, r)
 	h.encodeRequest(e, r)
 	connection.outbox.Add(exchange.KindRequest, &e.request)

@@ -60,8 +60,8 @@ type sessionSet struct {
 	subscriptions map[uint32]Subscription
 	// subscriptionVersion counts the changes of subscriptions.
 	subscriptionVersion uint64
-	// firstReadCount reads that carry a subscription are open.
-	firstReadCount int
+	// lastCheck is nil before the first. The watches that it covers need no hint of a block before its FromSequence.
+	lastCheck *wire.WatchCheck
 
 	changes            controlJob
 	closedSessions     []uint32

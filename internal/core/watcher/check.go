@@ -1,6 +1,8 @@
 package watcher
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,14 +14,12 @@ import (
 
 const (
 	// CheckInterval is the period of the check that needs no hint. An outage is reported within it plus
-	// maxStartDelay, the check's timeout and ReadTimeout.
+	// the check's timeout and ReadTimeout.
 	CheckInterval   = 5 * time.Second
 	MinCheckTimeout = 500 * time.Millisecond
 	// An inconclusive check is repeated once, after half of maxRepetitionDelay or more. That outlasts a subscription
 	// in transit, or a change that only some members have executed.
 	maxRepetitionDelay = 500 * time.Millisecond
-	// A check waits for up to maxStartDelay while new watches start, because the members lack some subscriptions.
-	maxStartDelay = 2 * time.Second
 	// maxUncheckedTime without a quorum for a check is an outage, even if reads have one.
 	maxUncheckedTime = 3 * CheckInterval
 )
@@ -83,17 +83,13 @@ func (s *Set) startDueCheck() {
 	if checks.nextTime.IsZero() { // Hosts that start together must not check together.
 		checks.nextTime, checks.answerTime = s.now.Add(time.Duration(s.random.Int64N(int64(CheckInterval)))), s.now
 	}
-	var delay time.Duration
-	if s.reads.isStarting {
-		delay = maxStartDelay
-	}
 	switch {
 	case checks.isOpen:
-	case s.isDue(checks.nextTime.Add(delay)):
+	case s.isDue(checks.nextTime):
 		checks.nextTime = s.now.Add(quorum.AlignPollDelay(s.now, CheckInterval))
 		s.forgetHints() // The check covers the true ones, and a false one must not last.
 		s.startCheck(false)
-	case !checks.repetitionTime.IsZero() && s.isDue(checks.repetitionTime.Add(delay)):
+	case !checks.repetitionTime.IsZero() && s.isDue(checks.repetitionTime):
 		s.startCheck(true)
 	}
 }
@@ -102,20 +98,16 @@ func (s *Set) startCheck(isRepetition bool) {
 	checks := &s.checks
 	checks.isOpen, checks.lastNumber, checks.repetitionTime = true, checks.lastNumber+1, time.Time{}
 	if s.setDigest == nil {
-		ids := make([]uint32, 0, s.subscribedCount)
-		for _, watch := range s.all.items {
-			if watch.subscription != notSubscribed {
-				ids = append(ids, watch.id)
-			}
-		}
-		s.setDigest = quorum.ComputeWatchSetDigest(ids)
+		s.describeSubscriptions()
 	}
-	message := &wire.WatchCheck{SetDigest: s.setDigest, FromSequence: s.verifiedSequence + 1}
+	message := &wire.WatchCheck{
+		SetDigest: s.setDigest, PendingRanges: s.pendingRanges, FromSequence: s.verifiedSequence + 1,
+	}
 	if len(checks.detached.items) < len(s.all.items) {
 		message.FromSequence = min(message.FromSequence, checks.sharedSequence)
 	}
 	for _, watch := range checks.detached.items {
-		if !watch.isSuspended() {
+		if watch.subscription == subscribed && !watch.isSuspended() {
 			message.FromSequence = min(message.FromSequence, watch.cursor.Sequence)
 		}
 	}
@@ -123,6 +115,27 @@ func (s *Set) startCheck(isRepetition bool) {
 		Members: s.members, Message: message, Timeout: checks.timeout, isRepetition: isRepetition,
 		tally: quorum.StartWatchCheck(s.members, s.subscribedCount, s.findFromSequence),
 	}
+}
+
+// describeSubscriptions sets setDigest and pendingRanges. Those have every subscription that may reach a member before
+// or after the check does, so a check is conclusive however long a subscription waits (H2).
+func (s *Set) describeSubscriptions() {
+	watches := slices.SortedFunc(slices.Values(s.all.items), func(a, b *Watch) int { return cmp.Compare(a.id, b.id) })
+	ids, ranges, isInRange := make([]uint32, 0, s.subscribedCount), []uint32(nil), false
+	for _, watch := range watches {
+		switch {
+		case watch.subscription == subscribed:
+			ids, isInRange = append(ids, watch.id), false
+		case isInRange:
+			ranges[len(ranges)-1] = watch.id
+		case len(ranges) < 2*(quorum.MaxPendingRangeCount-1): // A further one may make the check inconclusive.
+			ranges, isInRange = append(ranges, watch.id, watch.id), true
+		}
+	}
+	if len(watches) > 0 && watches[len(watches)-1].id <= s.lastID && s.lastID < math.MaxUint32 { // No ID has wrapped.
+		ranges = append(ranges, s.lastID+1, math.MaxUint32)
+	}
+	s.setDigest, s.pendingRanges = quorum.ComputeWatchSetDigest(ids), ranges
 }
 
 func (s *Set) findFromSequence(id uint32) (sequence uint64, isKnown bool) {
@@ -166,7 +179,8 @@ func (s *Set) EndCheck(check *Check) {
 	case isConclusive:
 		s.applyCheck(check, sequence)
 	case checks.wasInconclusive || check.isRepetition: // A further repetition would only delay the watches.
-		s.gaps.waiting = slices.Clone(s.all.items)
+		isPending := func(watch *Watch) bool { return watch.subscription != subscribed }
+		s.gaps.waiting = slices.DeleteFunc(slices.Clone(s.all.items), isPending)
 	default:
 		s.scheduleRepetition()
 	}
@@ -189,7 +203,7 @@ func (s *Set) applyCheck(check *Check, commonSequence uint64) {
 	s.recordLatestSequence(commonSequence)
 	for index := len(checks.detached.items) - 1; index >= 0; index-- {
 		watch := checks.detached.items[index]
-		isCovered := watch.subscription != notSubscribed && watch.firstCheckNumber <= checks.lastNumber &&
+		isCovered := watch.subscription == subscribed && watch.firstCheckNumber <= checks.lastNumber &&
 			watch.cursor.Sequence >= check.Message.FromSequence
 		if !isCovered || watch.isSuspended() {
 			continue

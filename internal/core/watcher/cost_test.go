@@ -39,16 +39,27 @@ func TestH3WatchesOfChangesShareTheirSubscription(t *testing.T) {
 	require.Equal(t, messageCounts{requests: 1}, f.counts)
 }
 
-func TestH3CheckWaitsForSubscriptionsInTransit(t *testing.T) {
-	f, _ := startIdleHost(t, 100)
-	f.runFor(f.deadline.Sub(f.now) - time.Millisecond)
-	f.holdsRequests = true
-	f.addValueWatches(1)
-	f.runFor(maxStartDelay / 2)
-	require.Zero(t, f.counts.checks)
-	f.releaseRequests()
-	f.runFor(time.Second)
-	require.Equal(t, messageCounts{requests: 1, gets: 1, checks: 1}, f.counts)
+func TestH2CheckIsConclusiveBesideSubscriptionsInTransit(t *testing.T) {
+	for _, hasArrived := range []bool{false, true} {
+		f, watches := startIdleHost(t, 100)
+		f.holdsRequests = true
+		pending := f.addValueWatches(10)
+		f.runFor(0)
+		for _, watch := range pending {
+			if hasArrived {
+				f.subscriptions[watch.id] = watch.KeyOrPrefix
+			}
+		}
+		f.executeBlock()
+		f.runFor(4 * CheckInterval)
+		require.Equal(t, messageCounts{requests: 1, checks: 4}, f.counts)
+		require.Equal(t, Cursor{Sequence: f.sequence + 1}, f.set.GetCursor(watches[0]))
+		require.Zero(t, f.set.GetCursor(pending[0]))
+		f.releaseRequests()
+		require.Len(t, f.takeValues(pending), 10)
+		f.runFor(CheckInterval)
+		require.Equal(t, messageCounts{requests: 1, gets: 10, checks: 5}, f.counts)
+	}
 }
 
 func TestH1AllThatIsHintedIsReadInOneRequest(t *testing.T) {
@@ -76,6 +87,20 @@ func TestH1BusyKeyIsPacedAndDelaysNoRareChange(t *testing.T) {
 	f.executeBlock(buildKey(1))
 	f.sendHints(threeMembers, f.sequence, watches[1])
 	require.Contains(t, f.takeValues(watches), buildKey(1))
+}
+
+func TestH1BusyKeyDelaysNoRareChangeOfAWatchOfChanges(t *testing.T) {
+	f := newFixture(t, 1)
+	busy, rare := f.addChangeWatch(buildKey(0)), f.addChangeWatch(buildKey(1))
+	for range 1000 {
+		f.executeBlock(buildKey(0))
+		f.sendHints(threeMembers, f.sequence, busy)
+		f.runFor(time.Millisecond)
+	}
+	require.InDelta(t, 16, f.counts.watchReads, 4)
+	f.executeBlock(buildKey(1))
+	f.sendHints(threeMembers, f.sequence, rare)
+	require.Equal(t, 1, rare.changeCount)
 }
 
 func TestH2CheckOfIdleHostTouchesNoWatch(t *testing.T) {

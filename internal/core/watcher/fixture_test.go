@@ -202,7 +202,8 @@ func (f *fixture) answerRequest(request *Request) {
 
 func (f *fixture) answerCheck(check *Check) {
 	f.counts.checks++
-	ids := slices.Collect(maps.Keys(f.subscriptions))
+	isPending := func(id uint32) bool { return !quorum.IsCoveredByCheck(check.Message, id) }
+	ids := slices.DeleteFunc(slices.Collect(maps.Keys(f.subscriptions)), isPending)
 	hasEqualSet := bytes.Equal(quorum.ComputeWatchSetDigest(ids), check.Message.SetDigest)
 	for _, member := range check.Members.GetVoters() {
 		status := &wire.WatchStatus{EpochDigest: f.epoch.Digest[:], HasEqualSet: hasEqualSet, Sequence: f.sequence}

@@ -24,7 +24,7 @@ type readState struct {
 	busy, changed  []*Watch
 	pacer          quorum.Pacer
 	intervalFactor float64
-	// hasBacklog reports that a read of changes has ended early, so the next one must not wait.
+	// hasBacklog reports that a read of changes has ended early, or a rare change, so the next one must not wait.
 	hasBacklog bool
 	isStarting bool
 	// changeRequest is the one open request that reads changes, or nil.
@@ -45,16 +45,17 @@ func (s *Set) scheduleRead(watch *Watch) {
 		s.detach(watch)
 	}
 	var queue *[]*Watch
+	isRare := s.now.Sub(watch.readTime) >= s.intervals.GetReadInterval(s.members)
 	switch reads := &s.reads; {
 	case watch.phase != readIdle:
 		return
 	case s.needsChangeRead(watch):
-		queue = &reads.changed
+		queue, reads.hasBacklog = &reads.changed, reads.hasBacklog || (isRare && watch.value == nil)
 	case !s.needsValueRead(watch):
 		return
 	case watch.subscription == notSubscribed:
 		queue = &reads.first
-	case s.now.Sub(watch.value.readTime) >= s.intervals.GetReadInterval(s.members):
+	case isRare:
 		queue = &reads.ready
 	default:
 		queue = &reads.busy
@@ -68,7 +69,7 @@ func (s *Set) endRead(watch *Watch) {
 	s.scheduleRead(watch)
 }
 
-// startDueReads reads all that is hinted in one request (H1). A rare change of a value does not wait for the pacer.
+// startDueReads reads all that is hinted in one request (H1). A rare change does not wait for the pacer.
 func (s *Set) startDueReads() {
 	reads, request := &s.reads, &Request{}
 	hasChanges := len(reads.changed) > 0 && reads.changeRequest == nil
@@ -118,6 +119,9 @@ func (s *Set) addChangeReads(request *Request) {
 			continue
 		}
 		watch.phase, read.ThroughSequence = readOpen, max(read.ThroughSequence, s.getTarget(watch))
+		if watch.value == nil {
+			watch.readTime = s.now
+		}
 		read.Watches, read.Cursors = append(read.Watches, watch), append(read.Cursors, watch.cursor)
 	}
 	if len(reads) > 0 {

@@ -79,7 +79,8 @@ func (s *Set) sendRequest(request *Request) bool {
 // HandleResults takes a request whose subscriptions the driver has recorded, and whose reads have their outcomes.
 func (s *Set) HandleResults(request *Request) {
 	for _, added := range request.Subscriptions {
-		if added.Watch.subscription = subscribed; added.Watch.finalErr != nil {
+		added.Watch.subscription, added.Watch.firstCheckNumber, s.setDigest = subscribed, s.checks.lastNumber+1, nil
+		if added.Watch.finalErr != nil {
 			s.queueControl(&s.ended, added.Watch)
 		}
 	}

@@ -66,8 +66,9 @@ type Set struct {
 	unsubscribed, ended []*Watch
 	controlTime         time.Time
 	subscribedCount     int
-	// setDigest is nil after a change of the subscriptions.
-	setDigest []byte
+	// setDigest is nil after a change of the subscriptions. It and pendingRanges are for wire.WatchCheck.
+	setDigest     []byte
+	pendingRanges []uint32
 
 	reads  readState
 	checks checkState
@@ -223,7 +224,7 @@ func (s *Set) sendControl() {
 func (s *Set) subscribe(request *Request, watch *Watch, fromSequence uint64) {
 	if watch.finalErr == nil && watch.subscription == notSubscribed {
 		request.Subscriptions = append(request.Subscriptions, Subscription{Watch: watch, FromSequence: fromSequence})
-		watch.subscription, watch.firstCheckNumber = subscribing, s.checks.lastNumber+1
-		s.subscribedCount, s.setDigest = s.subscribedCount+1, nil
+		watch.subscription = subscribing
+		s.subscribedCount++
 	}
 }

@@ -1,10 +1,6 @@
 package watcher
 
-import (
-	"time"
-
-	"github.com/rivenmoor/heptad/internal/wire"
-)
+import "github.com/rivenmoor/heptad/internal/wire"
 
 // maxBaseAge bounds the age of the block from which new watches of values start. A key that has changed since that
 // block is read twice.
@@ -30,7 +26,6 @@ type valueState struct {
 	wait waitPhase
 	// needsRead lasts from the start of a read until MarkRead.
 	needsRead bool
-	readTime  time.Time
 	result    *Value
 }
 
@@ -103,7 +98,7 @@ func (s *Set) addValueReads(request *Request, queue []*Watch) []*Watch {
 		throughSequence := max(s.getTarget(watch), s.verifiedSequence)
 		s.subscribe(request, watch, s.verifiedSequence+1)
 		watch.phase, watch.hintedSequence, watch.needsAuthorization = readOpen, 0, false
-		watch.value.wait, watch.value.needsRead, watch.value.readTime = waitingForResult, true, s.now
+		watch.value.wait, watch.value.needsRead, watch.readTime = waitingForResult, true, s.now
 		request.Reads = append(request.Reads, &Read{
 			Session: watch.Session, Query: wire.NewGetQuery(watch.KeyOrPrefix, 0), ThroughSequence: throughSequence,
 			Watches: []*Watch{watch}, handle: (*Set).handleValue,

@@ -71,8 +71,10 @@ type Watch struct {
 	// hintedSequence is the highest that f+1 members have named since the last read of the value began. It outlasts
 	// the hints, and so only decides whether that is read again.
 	hintedSequence uint64
-	outageCount    uint32
-	finalErr       error
+	// readTime is the start of the last read of the value, or for a watch of changes, of those.
+	readTime    time.Time
+	outageCount uint32
+	finalErr    error
 
 	// value is nil for a watch of changes, which alone uses the rest.
 	value *valueState

@@ -47,7 +47,7 @@ func (s *Subscriber) runAuthorizationTurn(effects Effects) (isUnfinished bool) {
 	var status *wire.WatchStatus
 	check := s.check
 	if isUnfinished = s.unauthorized != 0; !isUnfinished && check != nil {
-		status, s.check = s.buildStatus(check.fromSequence, now, false), nil
+		status, s.check = s.buildStatus(check.message, now, false), nil
 	}
 	s.hasJob = isUnfinished
 	s.tracker.mutex.Unlock() // A binding takes a signature.

@@ -15,7 +15,10 @@ import (
 
 var errCheckInProgress = fmt.Errorf("%w: the previous watch_check is not answered yet", service.ErrUnavailable)
 
-type pendingCheck struct{ requestID, fromSequence uint64 }
+type pendingCheck struct {
+	requestID uint64
+	message   *wire.WatchCheck
+}
 
 // checkSummary describes the subscriptions that are not recent, so a check costs only as much as has changed for its
 // host. A change of a topic or of a namespace's access makes its subscriptions recent. Rarer events end the summary.
@@ -30,8 +33,14 @@ type checkSummary struct {
 // HandleCheck states which subscriptions may have changed since check.FromSequence, as of every block whose writes
 // the replica has confirmed. It queues the status now or from a job, or returns the reason for a refusal.
 func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effects Effects) error {
-	if s.setDigest == nil {
-		s.setDigest = quorum.ComputeWatchSetDigest(slices.Collect(maps.Keys(s.subscriptions)))
+	if len(check.PendingRanges) > quorum.MaxPendingRangeCount*2 {
+		return fmt.Errorf("%w: %d entries in pending_ranges, limit %d",
+			service.ErrInvalidMessage, len(check.PendingRanges), quorum.MaxPendingRangeCount*2)
+	}
+	if s.setDigest == nil || !slices.Equal(s.pendingRanges, check.PendingRanges) {
+		isPending := func(id uint32) bool { return !quorum.IsCoveredByCheck(check, id) }
+		s.setDigest = quorum.ComputeWatchSetDigest(slices.DeleteFunc(slices.Collect(maps.Keys(s.subscriptions)), isPending))
+		s.pendingRanges = slices.Clone(check.PendingRanges)
 	}
 	if !bytes.Equal(s.setDigest, check.GetSetDigest()) {
 		s.connection.QueueWatchStatus(requestID, &wire.WatchStatus{}, effects)
@@ -43,10 +52,10 @@ func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effec
 		return errCheckInProgress
 	}
 	s.tracker.applyQueuedChanges()
-	status := s.buildStatus(check.FromSequence, effects.GetTime(), true)
+	status := s.buildStatus(check, effects.GetTime(), true)
 	isDeferred := s.hasJob || s.unauthorized != 0
 	if isDeferred {
-		s.check = &pendingCheck{requestID: requestID, fromSequence: check.FromSequence}
+		s.check = &pendingCheck{requestID: requestID, message: check}
 	}
 	if s.unlockAndSubmitJob(); !isDeferred {
 		s.connection.QueueWatchStatus(requestID, status, effects)
@@ -56,8 +65,8 @@ func (s *Subscriber) HandleCheck(requestID uint64, check *wire.WatchCheck, effec
 
 // buildStatus requires Tracker.mutex. If authorizes is set, the subscriptions that are not known to be authorized
 // then wait for the job.
-func (s *Subscriber) buildStatus(fromSequence uint64, now time.Time, authorizes bool) *wire.WatchStatus {
-	t, summary := s.tracker, &s.summary
+func (s *Subscriber) buildStatus(check *wire.WatchCheck, now time.Time, authorizes bool) *wire.WatchStatus {
+	t, summary, fromSequence := s.tracker, &s.summary, check.FromSequence
 	isCovered := summary.isValid && summary.lastChange < fromSequence &&
 		summary.globalAccessSequence == t.globalAccessSequence && !now.After(summary.notAfter)
 	if !isCovered {
@@ -65,6 +74,9 @@ func (s *Subscriber) buildStatus(fromSequence uint64, now time.Time, authorizes 
 	}
 	status := &wire.WatchStatus{HasEqualSet: true, Sequence: t.sequence}
 	for index, entry := range t.iterateList(checkLink, s.recent) {
+		if !quorum.IsCoveredByCheck(check, entry.id) {
+			continue
+		}
 		lastChange := t.getLastChange(entry)
 		if !t.isStillAuthorized(entry, now) {
 			if lastChange = math.MaxUint64; authorizes {

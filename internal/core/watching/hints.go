@@ -32,7 +32,10 @@ func (t *Tracker) RunRound(effects Effects) (hasDelayedHints bool) {
 	t.delayedCount = 0
 	spreadCount := 0
 	t.waitingSubscribers = slices.DeleteFunc(t.waitingSubscribers, func(owner *Subscriber) bool {
-		isPaced := owner.pacer.GetDelay(now) > 0
+		// A rare change of a widely watched key is not paced, and slows no later hint, however busy the host's other
+		// watches are.
+		isRare := owner.isSpread && now.Sub(owner.spreadTime) > quorum.MaxWatchReadInterval
+		isPaced := !isRare && owner.pacer.GetDelay(now) > 0
 		owner.isWaiting = isPaced || (owner.isSpread && spreadCount == t.roundSubscriberCount)
 		if !owner.isWaiting {
 			due = append(due, owner)
@@ -40,15 +43,16 @@ func (t *Tracker) RunRound(effects Effects) (hasDelayedHints bool) {
 				owner.spreadTime = now
 				spreadCount++
 			}
-		} else if isPaced || now.Sub(owner.spreadTime) <= quorum.MaxWatchReadInterval {
-			// A rare change of a widely watched key slows no later hint, however busy the host's other watches are.
+		} else if !isRare {
 			t.delayedCount++
 		}
 		return !owner.isWaiting
 	})
 	for index, owner := range due { // Unequal intervals keep the connections that watch a hot key from being due together.
 		owner.pacer.Interval = interval - interval/4*time.Duration(index)/time.Duration(len(due))
-		owner.pacer.RecordEvent(now)
+		if owner.pacer.GetDelay(now) <= 0 {
+			owner.pacer.RecordEvent(now)
+		}
 	}
 	hasDelayedHints = len(t.waitingSubscribers) > 0
 	t.mutex.Unlock()

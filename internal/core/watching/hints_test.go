@@ -1,6 +1,7 @@
 package watching
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -73,6 +74,34 @@ func TestR6RareChangeIsHintedToAllHostsInFourRoundsOfTheExchangePath(t *testing.
 	for _, host := range hosts {
 		require.Equal(t, []uint64{f.sequence}, host.lastHints.Sequences)
 	}
+}
+
+func TestH1BusyWatchesDelayNoHintOfARareChangeThatAllWatch(t *testing.T) {
+	const busyKey = testKey + "-busy"
+	f, hosts := newFixture(t), make([]*testHost, 1000)
+	for index := range hosts {
+		hosts[index] = f.addHost(testKey, fmt.Sprint(busyKey, index%10))
+	}
+	runBusyRound := func(keys ...string) {
+		for index := range 10 {
+			keys = append(keys, fmt.Sprint(busyKey, index))
+		}
+		f.executeBlock(node.Changes{}, keys...)
+		f.runRound()
+	}
+	for range 2 * roundsPerSecond {
+		runBusyRound()
+	}
+	hintedHosts := map[*testHost]bool{}
+	for _, keys := range [][]string{{testKey}, nil, nil} {
+		runBusyRound(keys...)
+		for _, host := range hosts {
+			if len(host.lastHints.Subscriptions) == 2 {
+				hintedHosts[host] = true
+			}
+		}
+	}
+	require.Equal(t, len(hosts), len(hintedHosts))
 }
 
 func TestR6HintIntervalFollowsNumberOfBusyHosts(t *testing.T) {

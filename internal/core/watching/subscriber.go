@@ -36,8 +36,9 @@ type Subscriber struct {
 	tracker    *Tracker
 	connection Connection
 	quota      accounting.Quota
-	// setDigest is nil after a change of subscriptions.
-	setDigest []byte
+	// setDigest is nil after a change of subscriptions. It omits those in pendingRanges.
+	setDigest     []byte
+	pendingRanges []uint32
 
 	// Tracker.mutex guards the rest. Only the methods change the maps, so they may read them without.
 	// The maps have indexes in the Tracker's tables, by the host's numbers.

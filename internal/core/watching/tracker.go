@@ -140,8 +140,8 @@ func (t *Tracker) markPending(index uint32) {
 	entry := t.subscriptions.get(index)
 	t.setHintState(index, hintPending)
 	t.setRecent(index, true)
-	if owner := t.getOwner(entry); !owner.isWaiting {
-		owner.isSpread = int(t.topics.get(entry.topic).subscriptionCount) > t.roundSubscriberCount
+	owner, isSpread := t.getOwner(entry), int(t.topics.get(entry.topic).subscriptionCount) > t.roundSubscriberCount
+	if owner.isSpread = isSpread || (owner.isSpread && owner.isWaiting); !owner.isWaiting {
 		owner.isWaiting, t.waitingSubscribers = true, append(t.waitingSubscribers, owner)
 	}
 }

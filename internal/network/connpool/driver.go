@@ -47,6 +47,8 @@ type driver interface {
 
 	// hasReadInTransit is Pool.HasReadInTransit.
 	hasReadInTransit(waitStartTime time.Time) bool
+	// hasQueuedFirstReads is host.Host.HasQueuedFirstReads.
+	hasQueuedFirstReads(maxAge time.Duration) bool
 	// isTransferring reports that parts of a long message from or to member are in transit.
 	isTransferring(member int) bool
 	// describeMembers explains a lack of answers, for an error message.
@@ -70,6 +72,8 @@ type readRequest struct {
 	watchSessions []*Session
 	// isBackground marks a read that the host never refuses for its own overload.
 	isBackground bool
+	// startsWatch is host.Read.StartsWatch.
+	startsWatch bool
 	// subscription, if set, is made as by driver.subscribe, in the same request if the path allows.
 	subscription *subscription
 }

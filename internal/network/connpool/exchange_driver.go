@@ -117,6 +117,10 @@ func (d *exchangeDriver) hasReadInTransit(waitStartTime time.Time) bool {
 	return queryCore(d, func() bool { return d.core.HasTransfer(time.Now(), waitStartTime) })
 }
 
+func (d *exchangeDriver) hasQueuedFirstReads(maxAge time.Duration) bool {
+	return queryCore(d, func() bool { return d.core.HasQueuedFirstReads(time.Now(), maxAge) })
+}
+
 func (d *exchangeDriver) isTransferring(int) bool { return d.hasReadInTransit(time.Now()) }
 
 // getHostSession returns nil for a nil session.

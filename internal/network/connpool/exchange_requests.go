@@ -28,7 +28,7 @@ func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read
 	if request.session != nil && request.session.keyFetcher != nil {
 		read.AskForMissingKey(request.session.keyFetcher)
 	}
-	read.Owner = owner
+	read.Owner, read.StartsWatch = owner, request.startsWatch
 	d.core.StartRead(now, getHostSession(request.session), read, request.isBackground)
 }
 

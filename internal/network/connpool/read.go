@@ -69,14 +69,17 @@ func (p *Pool) HasReadInTransit(waitStartTime time.Time) bool {
 	return p.driver.hasReadInTransit(waitStartTime)
 }
 
-// withTransferTimeout returns a context that ends at the first multiple of timeout at which no read is in transit.
-func (p *Pool) withTransferTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+// withTransferTimeout returns a context that ends at the first multiple of timeout at which no read is in transit, and
+// for first reads of watches, at which none has recently waited at the gateway.
+func (p *Pool) withTransferTimeout(
+	ctx context.Context, timeout time.Duration, hasFirstReads bool,
+) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	startTime := time.Now()
 	var checkTransfer func()
 	var timer atomic.Pointer[time.Timer]
 	checkTransfer = func() {
-		if ctx.Err() == nil && p.HasReadInTransit(startTime) {
+		if ctx.Err() == nil && (p.HasReadInTransit(startTime) || (hasFirstReads && p.driver.hasQueuedFirstReads(timeout))) {
 			timer.Store(time.AfterFunc(timeout, checkTransfer))
 		} else {
 			cancel(context.DeadlineExceeded)

@@ -114,6 +114,8 @@ func (d *streamDriver) decodeEpoch(encoded []byte) (*membership.Epoch, error) {
 	return d.host.DecodeEpoch(encoded)
 }
 
+func (*streamDriver) hasQueuedFirstReads(time.Duration) bool { return false }
+
 func (d *streamDriver) hasReadInTransit(waitStartTime time.Time) bool {
 	now := d.lockHost()
 	defer d.mutex.Unlock()

@@ -37,7 +37,8 @@ type Watch struct {
 
 // Watch starts to follow keyOrPrefix at from, or after every saved write if from is zero.
 func (s *Session) Watch(ctx context.Context, keyOrPrefix string, from Cursor) (*Watch, error) {
-	outcome := convertOutcome(s.Read(ctx, watcher.NewStartQuery(keyOrPrefix)))
+	start := readRequest{session: s, query: watcher.NewStartQuery(keyOrPrefix), startsWatch: true}
+	outcome := convertOutcome(s.pool.runRead(ctx, start))
 	sequence, err := outcome.GetStartSequence()
 	if err != nil {
 		return nil, err

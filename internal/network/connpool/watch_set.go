@@ -107,7 +107,7 @@ func (s *watchSet) runRequest(request *watcher.Request) {
 	if len(reads) == 0 {
 		s.pool.driver.subscribe(subscriptions)
 	} else {
-		ctx, cancel := s.pool.withTransferTimeout(context.Background(), watcher.ReadTimeout)
+		ctx, cancel := s.pool.withTransferTimeout(context.Background(), watcher.ReadTimeout, len(subscriptions) > 0)
 		defer cancel()
 		for index, outcome := range s.pool.driver.readAll(ctx, reads) {
 			request.Reads[index].Outcome = convertOutcome(s.pool.decodeRead(outcome.encodedResult, outcome.err))

@@ -27,6 +27,7 @@ const (
 	KindEpoch          Kind = 8  // An encoded wire.Epoch, from a member and to a host.
 	KindHandshake      Kind = 9  // wire.HandshakePart, in every direction.
 	KindMemberListStep Kind = 10 // wire.MemberListStep, from a member to a gateway (R7).
+	KindRequestQueued  Kind = 14 // wire.RequestQueued, to a host.
 	KindMissingKey     Kind = 20 // wire.MissingKey, to a host.
 )
 

@@ -34,6 +34,10 @@ const (
 	// MaxOpenRequestCount bounds the requests that a host has open on one connection. A gateway refuses further ones.
 	MaxOpenRequestCount = 128
 
+	// MaxQueuedDuration bounds wire.HostRequest.MaxWaitMs. A gateway reports such a wait every QueuedInterval (F5).
+	MaxQueuedDuration = time.Minute
+	QueuedInterval    = time.Second
+
 	// SlotBitCount is how many of the lowest bits of a row's ID are its slot. A member keeps one record per link and slot.
 	SlotBitCount = 16
 	// SlotCount bounds a gateway's open requests.

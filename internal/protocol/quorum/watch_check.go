@@ -13,6 +13,9 @@ import (
 
 const watchSetDomain wire.Domain = "watch-set"
 
+// MaxPendingRangeCount bounds the ranges of wire.WatchCheck.PendingRanges.
+const MaxPendingRangeCount = 1024
+
 // ComputeWatchSetDigest sorts ids. They identify a host's watches, because it never gives two the same one.
 func ComputeWatchSetDigest(ids []uint32) []byte {
 	slices.Sort(ids)
@@ -22,6 +25,12 @@ func ComputeWatchSetDigest(ids []uint32) []byte {
 	}
 	digest := wire.ComputeDigest(watchSetDomain, encoded)
 	return digest[:]
+}
+
+// IsCoveredByCheck reports that check is not nil, and that id is in none of its pending ranges.
+func IsCoveredByCheck(check *wire.WatchCheck, id uint32) bool {
+	index, isBound := slices.BinarySearch(check.GetPendingRanges(), id)
+	return check != nil && !isBound && index%2 == 0
 }
 
 // objection is what the members state against one watch.

@@ -77,17 +77,26 @@ type fleetHost struct {
 	watchedVersions map[int]uint64
 }
 
+// fleetSize has the rates per second of gets, and of the reads that a replica can evaluate.
+type fleetSize struct{ hostCount, getRate, capacity int }
+
 func startFleet(t *testing.T) *fleet {
 	t.Helper()
+	return startFleetOfSize(t, fleetSize{hostCount: fleetHostCount, getRate: fleetNormalRate, capacity: fleetCapacity})
+}
+
+func startFleetOfSize(t *testing.T, size fleetSize) *fleet {
+	t.Helper()
 	options := buildGatewayOptions()
-	options.UsesExchange, options.CheckpointIntervalBlocks, options.CPUCosts.Read = true, 256, time.Second/fleetCapacity
+	options.UsesExchange, options.CheckpointIntervalBlocks = true, 256
+	options.CPUCosts.Read = time.Second / time.Duration(size.capacity)
 	options.Gateways = GatewayOptions{SeparateCount: 2, IsPerCompany: true, Tick: 2 * time.Millisecond}
-	f := &fleet{Simulation: startLinkedCluster(t, options), getRate: fleetNormalRate}
+	f := &fleet{Simulation: startLinkedCluster(t, options), getRate: size.getRate}
 	for _, owner := range f.companies {
 		f.addTenant(t, owner)
 	}
-	for index := range fleetHostCount {
-		f.addHost(f.tenants[index%len(f.tenants)], fleetStartDuration*time.Duration(index)/fleetHostCount)
+	for index := range size.hostCount {
+		f.addHost(f.tenants[index%len(f.tenants)], fleetStartDuration*time.Duration(index)/time.Duration(size.hostCount))
 	}
 	require.NoError(t, f.RunFor(fleetStartDuration+time.Second))
 	f.scheduleGet()
@@ -130,13 +139,18 @@ func (f *fleet) addHost(owner *tenant, delay time.Duration) {
 	added.watches, f.members = newWatchDriver(f, added.exchange), append(f.members, added)
 	f.scheduleAfter(delay, func() {
 		for _, key := range f.workloadRandom.Perm(fleetKeyCount)[:fleetWatchCount] {
-			added.watchedVersions[key] = 0
-			added.watches.watchValue(owner.getKeyName(key), func(value *wire.KeyValue) {
-				if value.GetCurrentVersion() > added.watchedVersions[key] {
-					added.watchedVersions[key] = value.GetCurrentVersion()
-					added.fetchDataKey(value.Version.DataKeyVersion, func() {})
-				}
-			})
+			added.watchKey(key)
+		}
+	})
+}
+
+// watchKey starts a watch of one of the company's keys.
+func (h *fleetHost) watchKey(key int) {
+	h.watchedVersions[key] = 0
+	h.watches.watchValue(h.tenant.getKeyName(key), func(value *wire.KeyValue) {
+		if value.GetCurrentVersion() > h.watchedVersions[key] {
+			h.watchedVersions[key] = value.GetCurrentVersion()
+			h.fetchDataKey(value.Version.DataKeyVersion, func() {})
 		}
 	})
 }
@@ -293,12 +307,16 @@ func (f *fleet) runRead(
 		onDone(result)
 	})
 	h.StartRead(s.GetTime(), h.sessions[0], read, isExempt)
-	s.scheduleAfter(timeout, func() {
-		if !read.IsDone() {
+	var expire func()
+	expire = func() {
+		if !read.IsDone() && read.Subscription != nil && h.HasQueuedFirstReads(s.GetTime(), timeout) {
+			s.scheduleAfter(timeout, expire)
+		} else if !read.IsDone() {
 			h.Cancel(&read.Operation)
 			read.Err = hostapi.ErrNoQuorum
 			onDone(nil)
 			s.flushClient(h.client)
 		}
-	})
+	}
+	s.scheduleAfter(timeout, expire)
 }

@@ -208,6 +208,19 @@ var exchangeGuards = []guard{
 	},
 	{
 		"f3_repetitions_compete", "TestF3RepetitionsAndBulkRequestsGetOnlyTheSpareCapacity", "F3 violated",
-		forceTrue(assemblerPackage+"/admission.go", "g.hasSpareCapacity()"),
+		forceTrue(assemblerPackage+"/admission.go", "g.hasSpareCapacity(r.queue)"),
+	},
+	{
+		"f5_bulk_work_is_refused", "TestFleetStartsAndRepairsItsWatches", anyAssertion,
+		forceTrue(assemblerPackage+"/waiting.go", "!hasSpace"),
+	},
+	{
+		"f5_queue_excuses_for_good", "TestF5HostLeavesAGatewayThatStarvesOnlyItsFirstReads", "F5 violated",
+		insertAfter(hostPackage+"/waiting.go", "func (h *Host) isQueueExcused(b *batch) bool {",
+			"\nif isMutated { return true }"),
+	},
+	{
+		"f5_report_extends_no_timer", "TestF5QueuedBulkReadCostsNoCopyRepetitionOrDial", anyAssertion,
+		forceFalse(hostPackage+"/waiting.go", "r == &b.original && connection == h.gateways.current"),
 	},
 }
