@@ -20,7 +20,7 @@ import (
 // MaxJWTBytes bounds the JWT of a login.
 const MaxJWTBytes = issuerapi.MaxJWTBytes
 
-// LoginConfig describes a workload that proves its identity with its platform's JWT.
+// LoginConfig describes a workload that proves its identity with its platform's JWT, or with an AppRole's secret ID.
 type LoginConfig struct {
 	// Company is the member whose issuers may see the JWT, by default the one that the trust file names.
 	Company string
@@ -32,6 +32,8 @@ type LoginConfig struct {
 	GetJWT func() (string, error)
 	// Role, if not empty, selects the jwt_login rules with that role. The login is denied if there is none.
 	Role string
+	// AppRole, if not nil, replaces GetJWT and Role.
+	AppRole *AppRoleLogin
 	// IsRenewalDisabled makes the session end with its first certificate.
 	IsRenewalDisabled bool
 	// IsRetryDisabled makes LogIn fail if no issuer can serve it, instead of trying again until its context ends.
@@ -73,15 +75,14 @@ func (c *Client) LogIn(ctx context.Context, loginConfig LoginConfig) (*Session, 
 // ObtainCredential is LogIn without a session: it returns the new key and its certificate, which cannot be
 // renewed. NewSession accepts them, also on another Client.
 func (c *Client) ObtainCredential(ctx context.Context, loginConfig LoginConfig) (Credential, error) {
-	// Accepting any member's issuer would let that company intercept the JWT, and log in with it.
-	company := cmp.Or(loginConfig.Company, c.trust.company)
-	if company == "" {
-		return Credential{}, fmt.Errorf("%w: a login needs the issuer's company: set company in the client configuration or the trust file", ErrInvalid)
+	if loginConfig.AppRole != nil {
+		result, err := c.ObtainAppRoleCredential(ctx, loginConfig)
+		return result.Credential, err
 	}
 	if loginConfig.GetJWT == nil {
 		return Credential{}, fmt.Errorf("%w: GetJWT is nil", ErrInvalid)
 	}
-	issuer, err := c.getIssuerCaller(company, loginConfig.IssuerAddress)
+	issuer, company, err := c.getLoginIssuer(loginConfig)
 	if err != nil {
 		return Credential{}, err
 	}
@@ -106,6 +107,17 @@ func (c *Client) ObtainCredential(ctx context.Context, loginConfig LoginConfig) 
 	return Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()}, nil
 }
 
+// getLoginIssuer returns the issuers of one company. Accepting any member's would let that company intercept a JWT or a
+// secret ID, and log in with it.
+func (c *Client) getLoginIssuer(loginConfig LoginConfig) (_ *issuerapi.Caller, company string, err error) {
+	if company = cmp.Or(loginConfig.Company, c.trust.company); company == "" {
+		return nil, "", fmt.Errorf(
+			"%w: a login needs the issuer's company: set company in the client configuration or the trust file", ErrInvalid)
+	}
+	issuer, err := c.getIssuerCaller(company, loginConfig.IssuerAddress)
+	return issuer, company, err
+}
+
 func readJWT(getJWT func() (string, error)) (string, error) {
 	jwt, err := getJWT()
 	if err != nil {
@@ -117,6 +129,9 @@ func readJWT(getJWT func() (string, error)) (string, error) {
 
 // logInAgain reports no rejection for a missing or empty JWT, because its file may be in the middle of a replacement.
 func (r *renewer) logInAgain(ctx context.Context, signer signature.Signer) (issuerapi.Certified, error) {
+	if r.appRole != nil {
+		return r.logInAgainWithSecretID(ctx, signer)
+	}
 	jwt, err := readJWT(r.getJWT)
 	if err != nil {
 		return issuerapi.Certified{}, err

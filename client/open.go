@@ -21,7 +21,7 @@ func Open(configPath string) (*Session, error) {
 }
 
 // OpenContext returns the session that a client configuration file describes, on a Client of its own.
-// ctx bounds only the first login with a jwt_file. A renewed certificate replaces the credential file
+// ctx bounds only the first login with a jwt_file or secret_id_file. A renewed certificate replaces the credential file
 // atomically while that holds the same enrollment, and a new member list replaces the trust file.
 // A failure of either is logged to slog.Default.
 func OpenContext(ctx context.Context, configPath string) (*Session, error) {
@@ -50,12 +50,17 @@ func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 }
 
 func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client) (*Session, error) {
-	if file.JWTFile != "" {
-		session, err := c.LogIn(ctx, LoginConfig{
-			Company: file.Company, IssuerAddress: file.IssuerAddress.String(), GetJWT: NewJWTFileReader(file.JWTFile), Role: file.JWTRole,
-		})
+	if path := file.GetLoginFile(); path != "" {
+		loginConfig := LoginConfig{
+			Company: file.Company, IssuerAddress: file.IssuerAddress.String(), GetJWT: NewJWTFileReader(path),
+			Role: file.JWTRole,
+		}
+		if file.SecretIDFile != "" {
+			loginConfig.AppRole = &AppRoleLogin{RoleID: file.RoleID, Mount: file.AppRoleMount, GetSecretID: loginConfig.GetJWT}
+		}
+		session, err := c.LogIn(ctx, loginConfig)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", file.JWTFile, err)
+			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		return session, nil
 	}

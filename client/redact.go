@@ -26,3 +26,23 @@ func (*Session) Format(state fmt.State, _ rune) { redact.WritePlaceholder(state,
 
 // Format hides the cached data keys, whatever the verb.
 func (*Client) Format(state fmt.State, _ rune) { redact.WritePlaceholder(state, "Client") }
+
+// Format hides the value, whatever the verb.
+func (SecretID) Format(state fmt.State, _ rune) { redact.WritePlaceholder(state, "SecretID") }
+
+// MarshalText hides the value from log/slog and encoding/json. To store it, encode the field Value.
+func (SecretID) MarshalText() ([]byte, error) { return redact.MarshalPlaceholder("SecretID") }
+
+// Format hides the custom value, whatever the verb.
+func (SecretIDOptions) Format(state fmt.State, _ rune) {
+	redact.WritePlaceholder(state, "SecretIDOptions")
+}
+
+// Format hides the private key, whatever the verb.
+func (AppRoleLogin) Format(state fmt.State, _ rune) { redact.WritePlaceholder(state, "AppRoleLogin") }
+
+// Format hides the token, whatever the verb.
+func (VaultServer) Format(state fmt.State, _ rune) { redact.WritePlaceholder(state, "VaultServer") }
+
+// MarshalText hides the token from log/slog and encoding/json.
+func (VaultServer) MarshalText() ([]byte, error) { return redact.MarshalPlaceholder("VaultServer") }

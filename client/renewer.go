@@ -41,8 +41,10 @@ type renewer struct {
 	// getJWT is nil unless the session renews by logging in again.
 	getJWT    func() (string, error)
 	loginRole string
-	notAfter  atomic.Pointer[time.Time]
-	logins    singleflight.Group
+	// appRole, unless it is nil, makes getJWT the source of its secret ID.
+	appRole  *AppRoleLogin
+	notAfter atomic.Pointer[time.Time]
+	logins   singleflight.Group
 
 	isStopped atomic.Bool
 	// renewalDone is not nil while a renewal or its onRenew runs, and is closed afterwards.
@@ -78,6 +80,9 @@ func (r *renewer) start(session *Session, identity pki.Identity, sessionConfig S
 	r.isStopped.Store(sessionConfig.IsRenewalDisabled)
 	r.notAfter.Store(&identity.NotAfter)
 	delay := computeRenewalDelay(identity)
+	if r.appRole = login.AppRole; r.appRole != nil {
+		login.GetJWT = r.appRole.GetSecretID
+	}
 	if login.GetJWT != nil && !sessionConfig.IsRenewalDisabled {
 		r.getJWT, r.loginRole = login.GetJWT, login.Role
 		delay = max(delay, time.Until(identity.NotAfter)/4)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,18 +89,21 @@ func newImportVaultAccessCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import-vault --mount PATH=COMPANY/NAMESPACE --output FILE --login-rules FILE",
 		Short: "Translate Vault's policies and roles into an access file and login rules",
-		Long: `Translate the policies, AppRoles, and Kubernetes and JWT roles of a running Vault into an access file and
-rules for issuer.toml. It changes neither Vault nor the cluster. No grant gives wider access to a value than Vault does.
+		Long: `Translate the policies, AppRoles, and Kubernetes and JWT roles of a running Vault into an access file,
+rules for issuer.toml and a file of AppRoles. It changes neither Vault nor the cluster.
+No grant gives wider access to a value than Vault does.
 Each approximation is listed with its policy and line. An unsupported construct is an error, with exit status 2.
 
 ` + vaultAccessHelp,
 		Example: "  heptad access import-vault --mount secret=org1/secret --output access.toml --login-rules rules.toml",
 		Args:    cobra.NoArgs,
 	}
-	var accessPath, rulesPath string
+	var accessPath, rulesPath, rolesPath string
 	addOutputFlag(command, &accessPath, "write the access file to `FILE`")
 	addRequiredFlag(command, &rulesPath, "login-rules",
 		"write the login rules to `FILE`, and their keys and CAs beside it")
+	command.Flags().StringVar(&rolesPath, "approles", "",
+		"write the AppRoles, with their role IDs, to `FILE` (default approles.toml beside the login rules)")
 	skipsUnsupported := command.Flags().Bool("skip-unsupported", false,
 		"omit each unsupported construct, with the access that it could restrict")
 	options, call := addVaultAccessFlags(command), newInvocation(command)
@@ -107,6 +111,10 @@ Each approximation is listed with its policy and line. An unsupported construct 
 	command.RunE = func(*cobra.Command, []string) error {
 		if filepath.Clean(accessPath) == filepath.Clean(rulesPath) {
 			return newUsageError("--output and --login-rules are both %s, expected two files", accessPath)
+		}
+		rolesPath = filepath.Clean(cmp.Or(rolesPath, filepath.Join(filepath.Dir(rulesPath), "approles.toml")))
+		if rolesPath == filepath.Clean(accessPath) || rolesPath == filepath.Clean(rulesPath) {
+			return newUsageError("--approles is %s, expected another file than --output and --login-rules", rolesPath)
 		}
 		source, installation, err := options.readInstallation(call)
 		if err != nil {
@@ -127,15 +135,20 @@ Each approximation is listed with its policy and line. An unsupported construct 
 		for name, content := range installation.Files {
 			files[filepath.Join(filepath.Dir(rulesPath), name)] = content
 		}
-		var accessErr, rulesErr error
+		var accessErr, rulesErr, rolesErr error
 		files[accessPath], accessErr = translation.EncodeAccessFile(access)
 		files[rulesPath], rulesErr = translation.EncodeLoginRules()
-		if err := errors.Join(accessErr, rulesErr); err != nil {
+		files[rolesPath], rolesErr = translation.EncodeAppRoles()
+		if err := errors.Join(accessErr, rulesErr, rolesErr); err != nil {
 			return err
 		}
 		record.Files = slices.Sorted(maps.Keys(files))
 		for _, path := range record.Files {
-			if err := config.WriteFile(path, files[path], config.PublicFileMode); err != nil {
+			mode := config.PublicFileMode
+			if path == rolesPath { // A role ID is half of a credential.
+				mode = config.PrivateFileMode
+			}
+			if err := config.WriteFile(path, files[path], mode); err != nil {
 				return err
 			}
 		}
@@ -152,8 +165,8 @@ func newVerifyVaultCommand() *cobra.Command {
 		Use:   "verify-vault --mount PATH=COMPANY/NAMESPACE",
 		Short: "Compare the cluster's grants with a running Vault, for every role and key",
 		Long: `Compare what each policy and role may do with each key in Vault, and with the cluster's grants under the login
-rules of import-vault. It also reports keys that the cluster lacks. The exit status is 4 if anything differs.
-It needs an operator, or an administrator of the namespaces, and creates only batch tokens in Vault.
+rules of import-vault. It also reports keys and AppRoles that the cluster lacks. The exit status is 4 on a difference.
+It needs an operator, or without AppRoles an administrator of the namespaces, and creates only batch tokens in Vault.
 
 ` + permissionHelp,
 		Example: "  heptad access verify-vault --mount secret=org1/secret --mount legacy=org1/legacy",

@@ -43,7 +43,7 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 			isOpened := false
 			err := i.runSessionInContext(openContext, func(_ context.Context, session *client.Session, call *invocation) error {
 				hasStarted, isOpened = true, true
-				if file.JWTFile == "" { // The session itself reads that file at each login.
+				if file.GetLoginFile() == "" { // The session itself reads that file at each login.
 					i.acceptedCredential.Store(&content)
 					go i.followCredentialFile(ctx, session, file.CredentialFile, content)
 				} else {

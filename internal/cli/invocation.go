@@ -104,7 +104,8 @@ func describeOpenError(err error) error {
 	case errors.Is(err, client.ErrHistoryChanged), errors.Is(err, client.ErrNoQuorum):
 		return err
 	case errors.Is(err, issuerapi.ErrDenied):
-		return addHint(err, "Obtain a fresh JWT, or compare its claims with the jwt_login rules of your company's issuer.")
+		return addHint(err, "Obtain a fresh JWT or secret ID, or compare the JWT's claims with the jwt_login rules of "+
+			"your company's issuer.")
 	case errors.Is(err, client.ErrDenied):
 		return addHint(err, "Obtain a new credential: see `heptad workload enroll --help`.")
 	case errors.Is(err, issuerapi.ErrUnavailable):

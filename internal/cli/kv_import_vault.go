@@ -97,9 +97,9 @@ func (o vaultOptions) buildClient(call *invocation) (*importexport.VaultClient, 
 		}
 	}
 	var authorities *x509.CertPool
+	var certificates []byte
 	if path := cmp.Or(o.certificatePath, os.Getenv("VAULT_CACERT")); path != "" {
-		certificates, err := call.readInput(path, maxVaultCertificateBytes)
-		if err != nil {
+		if certificates, err = call.readInput(path, maxVaultCertificateBytes); err != nil {
 			return nil, err
 		}
 		if certificates, err = secretfile.DecodeText(certificates); err != nil {
@@ -112,6 +112,7 @@ func (o vaultOptions) buildClient(call *invocation) (*importexport.VaultClient, 
 	source := &importexport.VaultClient{
 		Transport: providerhttp.NewTransport(authorities), Address: address, Token: strings.TrimSpace(string(token)),
 		Namespace: cmp.Or(o.namespace, os.Getenv("VAULT_NAMESPACE")), Timeout: call.timeout,
+		CACertificates: certificates,
 	}
 	if source.Token == "" {
 		return nil, newUsageError("no Vault token: pass --token-file or set $VAULT_TOKEN")

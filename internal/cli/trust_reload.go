@@ -16,7 +16,7 @@ var errClusterChanged = errors.New("the trust file names a new cluster ID")
 // checkClientFiles loads the trust file, and the credential file if usesCredential, so that a reload can be refused.
 func checkClientFiles(file *config.Client, usesCredential bool) error {
 	_, err := client.LoadTrust(file.TrustFile)
-	if err == nil && usesCredential && file.JWTFile == "" && file.OIDC == nil { // A login creates that file.
+	if err == nil && usesCredential && file.GetLoginFile() == "" && file.OIDC == nil { // A login creates that file.
 		_, err = client.LoadCredential(file.CredentialFile)
 	}
 	if err != nil {
@@ -27,7 +27,7 @@ func checkClientFiles(file *config.Client, usesCredential bool) error {
 
 // verifyCredentialFile checks that the credential file, if any, is a valid client's under a root of the trust file.
 func verifyCredentialFile(file *config.Client) error {
-	if file.JWTFile != "" {
+	if file.GetLoginFile() != "" {
 		return nil
 	}
 	trust, err := config.LoadTrust(file.TrustFile)

@@ -23,8 +23,9 @@ const (
 )
 
 func newWorkloadCommand() *cobra.Command {
-	return newGroupCommand("workload", "Enroll, list and revoke your company's workloads",
-		newTokenCommand(), newEnrollCommand(), newListWorkloadsCommand(), newRevokeWorkloadCommand())
+	return newGroupCommand("workload", "Enroll, list and revoke your company's workloads, and manage their AppRoles",
+		newTokenCommand(), newEnrollCommand(), newListWorkloadsCommand(), newRevokeWorkloadCommand(),
+		newRoleCommand(), newSecretIDCommand(), newAdoptionCommand())
 }
 
 // tokenRecord is the JSON form of an enrollment token, with the other inputs of `workload enroll`.

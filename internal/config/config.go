@@ -35,7 +35,12 @@ type Client struct {
 	JWTFile string `toml:"jwt_file,omitempty"`
 	// JWTRole, if set, selects the jwt_login rules with that role, for JWTFile and for OIDC.
 	JWTRole string `toml:"jwt_role,omitempty"`
-	// Company is the one whose issuer may see that JWT, by default the company of TrustFile.
+	// SecretIDFile, in place of CredentialFile, holds a secret ID of the AppRole that has RoleID in AppRoleMount. It is
+	// read at each login.
+	SecretIDFile string `toml:"secret_id_file,omitempty"`
+	RoleID       string `toml:"role_id,omitempty"`
+	AppRoleMount string `toml:"approle_mount,omitempty"`
+	// Company is the one whose issuer may see that JWT or secret ID, by default the company of TrustFile.
 	Company       string      `toml:"company,omitempty"`
 	IssuerAddress AddressList `toml:"issuer_address"`
 	// GatewayAddress lists the company's gateways, the preferred one first. The default is the one in its replica.
@@ -55,7 +60,15 @@ func (c *Client) validate(fields *validator) {
 		c.OIDC.validate(fields)
 		fields.requireCondition("jwt_file", c.JWTFile == "", "cannot be set together with the table oidc")
 	}
-	if c.JWTFile == "" {
+	hasSecretID := c.SecretIDFile != ""
+	fields.requireCondition("secret_id_file", hasSecretID || c.RoleID+c.AppRoleMount == "",
+		"is required by role_id and approle_mount")
+	if hasSecretID {
+		fields.resolvePath("secret_id_file", &c.SecretIDFile)
+		fields.requireText("role_id", c.RoleID)
+		fields.requireCondition("secret_id_file", c.CredentialFile+c.JWTFile == "" && c.OIDC == nil,
+			"cannot be set together with credential_file, jwt_file or the table oidc")
+	} else if c.JWTFile == "" {
 		if c.CredentialFile != "" || !fields.isIdentityOptional {
 			fields.resolvePath("credential_file", &c.CredentialFile)
 		}
@@ -67,6 +80,9 @@ func (c *Client) validate(fields *validator) {
 	fields.checkGatewayAddress(c.GatewayAddress)
 	fields.requireDialAddresses("dial_addresses", c.DialAddresses)
 }
+
+// GetLoginFile returns the file of the JWT or secret ID with which the client logs in, or "" if it has a credential.
+func (c *Client) GetLoginFile() string { return cmp.Or(c.JWTFile, c.SecretIDFile) }
 
 // hostClient configures a process that acts only for the workloads that log in through it.
 type hostClient struct{ Client }

@@ -85,7 +85,7 @@ func (x IssuerFailure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use IssuerFailure_Reason.Descriptor instead.
 func (IssuerFailure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // IssuerRequest is one call on a TLS connection to an issuer. The connection has no client
@@ -209,6 +209,7 @@ type IssuerCall struct {
 	//	*IssuerCall_UnwrapBackup
 	//	*IssuerCall_ConfirmWrappingKey
 	//	*IssuerCall_JournalWithdrawals
+	//	*IssuerCall_Approle
 	Kind          isIssuerCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -359,6 +360,15 @@ func (x *IssuerCall) GetJournalWithdrawals() *JournalEntry {
 	return nil
 }
 
+func (x *IssuerCall) GetApprole() *AppRoleCall {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerCall_Approle); ok {
+			return x.Approle
+		}
+	}
+	return nil
+}
+
 type isIssuerCall_Kind interface {
 	isIssuerCall_Kind()
 }
@@ -415,6 +425,10 @@ type IssuerCall_JournalWithdrawals struct {
 	JournalWithdrawals *JournalEntry `protobuf:"bytes,81,opt,name=journal_withdrawals,json=journalWithdrawals,proto3,oneof"`
 }
 
+type IssuerCall_Approle struct {
+	Approle *AppRoleCall `protobuf:"bytes,27,opt,name=approle,proto3,oneof"`
+}
+
 func (*IssuerCall_CreateTokens) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Enroll) isIssuerCall_Kind() {}
@@ -438,6 +452,8 @@ func (*IssuerCall_UnwrapBackup) isIssuerCall_Kind() {}
 func (*IssuerCall_ConfirmWrappingKey) isIssuerCall_Kind() {}
 
 func (*IssuerCall_JournalWithdrawals) isIssuerCall_Kind() {}
+
+func (*IssuerCall_Approle) isIssuerCall_Kind() {}
 
 // CertificateRequest asks to certify a key.
 type CertificateRequest struct {
@@ -665,6 +681,111 @@ func (x *LoginCall) GetRole() []byte {
 	return nil
 }
 
+// AppRoleCall is a login with a secret ID, or manages roles and secret IDs.
+type AppRoleCall struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Request            []byte                 `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`                                                 // An approle.Request in JSON.
+	CertificateRequest *CertificateRequest    `protobuf:"bytes,2,opt,name=certificate_request,json=certificateRequest,proto3" json:"certificate_request,omitempty"` // Only in a login.
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AppRoleCall) Reset() {
+	*x = AppRoleCall{}
+	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppRoleCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppRoleCall) ProtoMessage() {}
+
+func (x *AppRoleCall) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppRoleCall.ProtoReflect.Descriptor instead.
+func (*AppRoleCall) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AppRoleCall) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *AppRoleCall) GetCertificateRequest() *CertificateRequest {
+	if x != nil {
+		return x.CertificateRequest
+	}
+	return nil
+}
+
+type AppRoleResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      []byte                 `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"` // An approle.Response in JSON.
+	Chain         *CertificateChain      `protobuf:"bytes,2,opt,name=chain,proto3" json:"chain,omitempty"`       // Only after a login.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppRoleResult) Reset() {
+	*x = AppRoleResult{}
+	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppRoleResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppRoleResult) ProtoMessage() {}
+
+func (x *AppRoleResult) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppRoleResult.ProtoReflect.Descriptor instead.
+func (*AppRoleResult) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AppRoleResult) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *AppRoleResult) GetChain() *CertificateChain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
 // WalPosition is a replica's progress (C3), ordered by key generation, then record index.
 type WalPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -676,7 +797,7 @@ type WalPosition struct {
 
 func (x *WalPosition) Reset() {
 	*x = WalPosition{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +809,7 @@ func (x *WalPosition) String() string {
 func (*WalPosition) ProtoMessage() {}
 
 func (x *WalPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[6]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +822,7 @@ func (x *WalPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalPosition.ProtoReflect.Descriptor instead.
 func (*WalPosition) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{6}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WalPosition) GetKeyGeneration() uint64 {
@@ -727,7 +848,7 @@ type UnwrapCall struct {
 
 func (x *UnwrapCall) Reset() {
 	*x = UnwrapCall{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +860,7 @@ func (x *UnwrapCall) String() string {
 func (*UnwrapCall) ProtoMessage() {}
 
 func (x *UnwrapCall) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[7]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +873,7 @@ func (x *UnwrapCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrapCall.ProtoReflect.Descriptor instead.
 func (*UnwrapCall) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnwrapCall) GetEntries() []*UnwrapCall_Entry {
@@ -775,7 +896,7 @@ type UnwrapBackupCall struct {
 
 func (x *UnwrapBackupCall) Reset() {
 	*x = UnwrapBackupCall{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +908,7 @@ func (x *UnwrapBackupCall) String() string {
 func (*UnwrapBackupCall) ProtoMessage() {}
 
 func (x *UnwrapBackupCall) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[8]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +921,7 @@ func (x *UnwrapBackupCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrapBackupCall.ProtoReflect.Descriptor instead.
 func (*UnwrapBackupCall) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{8}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UnwrapBackupCall) GetScope() string {
@@ -842,7 +963,7 @@ type IssuerFailure struct {
 
 func (x *IssuerFailure) Reset() {
 	*x = IssuerFailure{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +975,7 @@ func (x *IssuerFailure) String() string {
 func (*IssuerFailure) ProtoMessage() {}
 
 func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[9]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +988,7 @@ func (x *IssuerFailure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerFailure.ProtoReflect.Descriptor instead.
 func (*IssuerFailure) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IssuerFailure) GetReason() IssuerFailure_Reason {
@@ -895,6 +1016,7 @@ type IssuerResult struct {
 	//	*IssuerResult_Position
 	//	*IssuerResult_DataKey
 	//	*IssuerResult_DataKeys
+	//	*IssuerResult_Approle
 	Kind          isIssuerResult_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -902,7 +1024,7 @@ type IssuerResult struct {
 
 func (x *IssuerResult) Reset() {
 	*x = IssuerResult{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1036,7 @@ func (x *IssuerResult) String() string {
 func (*IssuerResult) ProtoMessage() {}
 
 func (x *IssuerResult) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[10]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1049,7 @@ func (x *IssuerResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResult.ProtoReflect.Descriptor instead.
 func (*IssuerResult) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{10}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IssuerResult) GetKind() isIssuerResult_Kind {
@@ -991,6 +1113,15 @@ func (x *IssuerResult) GetDataKeys() *DataKeySet {
 	return nil
 }
 
+func (x *IssuerResult) GetApprole() *AppRoleResult {
+	if x != nil {
+		if x, ok := x.Kind.(*IssuerResult_Approle); ok {
+			return x.Approle
+		}
+	}
+	return nil
+}
+
 type isIssuerResult_Kind interface {
 	isIssuerResult_Kind()
 }
@@ -1019,6 +1150,10 @@ type IssuerResult_DataKeys struct {
 	DataKeys *DataKeySet `protobuf:"bytes,20,opt,name=data_keys,json=dataKeys,proto3,oneof"`
 }
 
+type IssuerResult_Approle struct {
+	Approle *AppRoleResult `protobuf:"bytes,27,opt,name=approle,proto3,oneof"`
+}
+
 func (*IssuerResult_Failure) isIssuerResult_Kind() {}
 
 func (*IssuerResult_Token) isIssuerResult_Kind() {}
@@ -1031,6 +1166,8 @@ func (*IssuerResult_DataKey) isIssuerResult_Kind() {}
 
 func (*IssuerResult_DataKeys) isIssuerResult_Kind() {}
 
+func (*IssuerResult_Approle) isIssuerResult_Kind() {}
+
 type DataKeySet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*DataKeySet_Entry    `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -1040,7 +1177,7 @@ type DataKeySet struct {
 
 func (x *DataKeySet) Reset() {
 	*x = DataKeySet{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1189,7 @@ func (x *DataKeySet) String() string {
 func (*DataKeySet) ProtoMessage() {}
 
 func (x *DataKeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[11]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1202,7 @@ func (x *DataKeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeySet.ProtoReflect.Descriptor instead.
 func (*DataKeySet) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DataKeySet) GetEntries() []*DataKeySet_Entry {
@@ -1089,7 +1226,7 @@ type IssuerResponse struct {
 
 func (x *IssuerResponse) Reset() {
 	*x = IssuerResponse{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1238,7 @@ func (x *IssuerResponse) String() string {
 func (*IssuerResponse) ProtoMessage() {}
 
 func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[12]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1251,7 @@ func (x *IssuerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuerResponse.ProtoReflect.Descriptor instead.
 func (*IssuerResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{12}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *IssuerResponse) GetFailure() *IssuerFailure {
@@ -1162,7 +1299,7 @@ type EnrollCall_Entry struct {
 
 func (x *EnrollCall_Entry) Reset() {
 	*x = EnrollCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1311,7 @@ func (x *EnrollCall_Entry) String() string {
 func (*EnrollCall_Entry) ProtoMessage() {}
 
 func (x *EnrollCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[13]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1351,7 @@ type UnwrapCall_Entry struct {
 
 func (x *UnwrapCall_Entry) Reset() {
 	*x = UnwrapCall_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1363,7 @@ func (x *UnwrapCall_Entry) String() string {
 func (*UnwrapCall_Entry) ProtoMessage() {}
 
 func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[14]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1376,7 @@ func (x *UnwrapCall_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrapCall_Entry.ProtoReflect.Descriptor instead.
 func (*UnwrapCall_Entry) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{7, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *UnwrapCall_Entry) GetNamespace() string {
@@ -1266,7 +1403,7 @@ type DataKeySet_Entry struct {
 
 func (x *DataKeySet_Entry) Reset() {
 	*x = DataKeySet_Entry{}
-	mi := &file_heptad_v1_issuer_proto_msgTypes[15]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1415,7 @@ func (x *DataKeySet_Entry) String() string {
 func (*DataKeySet_Entry) ProtoMessage() {}
 
 func (x *DataKeySet_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_issuer_proto_msgTypes[15]
+	mi := &file_heptad_v1_issuer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1428,7 @@ func (x *DataKeySet_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataKeySet_Entry.ProtoReflect.Descriptor instead.
 func (*DataKeySet_Entry) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{11, 0}
+	return file_heptad_v1_issuer_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *DataKeySet_Entry) GetVersion() uint64 {
@@ -1322,7 +1459,7 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\fR\tclusterId\x12\x17\n" +
 	"\acall_id\x18\x06 \x01(\x04R\x06callId\x12!\n" +
 	"\fcancels_call\x18\a \x01(\bR\vcancelsCall\x12\x18\n" +
-	"\asession\x18\b \x01(\fR\asession\"\xef\x05\n" +
+	"\asession\x18\b \x01(\fR\asession\"\xa3\x06\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1336,7 +1473,8 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x12B\n" +
 	"\runwrap_backup\x18< \x01(\v2\x1b.heptad.v1.UnwrapBackupCallH\x00R\funwrapBackup\x122\n" +
 	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
-	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawalsB\x06\n" +
+	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawals\x122\n" +
+	"\aapprole\x18\x1b \x01(\v2\x16.heptad.v1.AppRoleCallH\x00R\aapproleB\x06\n" +
 	"\x04kind\"\xbd\x01\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
@@ -1359,7 +1497,13 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\tLoginCall\x12\x10\n" +
 	"\x03jwt\x18\x01 \x01(\fR\x03jwt\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\arequest\x12\x12\n" +
-	"\x04role\x18\x03 \x01(\fR\x04role\"]\n" +
+	"\x04role\x18\x03 \x01(\fR\x04role\"w\n" +
+	"\vAppRoleCall\x12\x18\n" +
+	"\arequest\x18\x01 \x01(\fR\arequest\x12N\n" +
+	"\x13certificate_request\x18\x02 \x01(\v2\x1d.heptad.v1.CertificateRequestR\x12certificateRequest\"^\n" +
+	"\rAppRoleResult\x12\x1a\n" +
+	"\bresponse\x18\x01 \x01(\fR\bresponse\x121\n" +
+	"\x05chain\x18\x02 \x01(\v2\x1b.heptad.v1.CertificateChainR\x05chain\"]\n" +
 	"\vWalPosition\x12%\n" +
 	"\x0ekey_generation\x18\x01 \x01(\x04R\rkeyGeneration\x12!\n" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndexJ\x04\b\x03\x10\x04\"\x84\x01\n" +
@@ -1388,14 +1532,15 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x13REASON_INVALID_WRAP\x10\x05\x12\x18\n" +
 	"\x14REASON_UNKNOWN_TOKEN\x10\x06\x12\x18\n" +
 	"\x14REASON_WRONG_CLUSTER\x10\a\x12\x1a\n" +
-	"\x16REASON_UNKNOWN_SESSION\x10\b\"\xa2\x02\n" +
+	"\x16REASON_UNKNOWN_SESSION\x10\b\"\xd8\x02\n" +
 	"\fIssuerResult\x124\n" +
 	"\afailure\x18\x01 \x01(\v2\x18.heptad.v1.IssuerFailureH\x00R\afailure\x12\x16\n" +
 	"\x05token\x18\x02 \x01(\tH\x00R\x05token\x123\n" +
 	"\x05chain\x18\x03 \x01(\v2\x1b.heptad.v1.CertificateChainH\x00R\x05chain\x124\n" +
 	"\bposition\x18\x04 \x01(\v2\x16.heptad.v1.WalPositionH\x00R\bposition\x12\x1b\n" +
 	"\bdata_key\x18\x05 \x01(\fH\x00R\adataKey\x124\n" +
-	"\tdata_keys\x18\x14 \x01(\v2\x15.heptad.v1.DataKeySetH\x00R\bdataKeysB\x06\n" +
+	"\tdata_keys\x18\x14 \x01(\v2\x15.heptad.v1.DataKeySetH\x00R\bdataKeys\x124\n" +
+	"\aapprole\x18\x1b \x01(\v2\x18.heptad.v1.AppRoleResultH\x00R\aapproleB\x06\n" +
 	"\x04kind\"\x81\x01\n" +
 	"\n" +
 	"DataKeySet\x125\n" +
@@ -1424,7 +1569,7 @@ func file_heptad_v1_issuer_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_issuer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_heptad_v1_issuer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_heptad_v1_issuer_proto_goTypes = []any{
 	(IssuerFailure_Reason)(0),  // 0: heptad.v1.IssuerFailure.Reason
 	(*IssuerRequest)(nil),      // 1: heptad.v1.IssuerRequest
@@ -1433,50 +1578,56 @@ var file_heptad_v1_issuer_proto_goTypes = []any{
 	(*CreateTokensCall)(nil),   // 4: heptad.v1.CreateTokensCall
 	(*EnrollCall)(nil),         // 5: heptad.v1.EnrollCall
 	(*LoginCall)(nil),          // 6: heptad.v1.LoginCall
-	(*WalPosition)(nil),        // 7: heptad.v1.WalPosition
-	(*UnwrapCall)(nil),         // 8: heptad.v1.UnwrapCall
-	(*UnwrapBackupCall)(nil),   // 9: heptad.v1.UnwrapBackupCall
-	(*IssuerFailure)(nil),      // 10: heptad.v1.IssuerFailure
-	(*IssuerResult)(nil),       // 11: heptad.v1.IssuerResult
-	(*DataKeySet)(nil),         // 12: heptad.v1.DataKeySet
-	(*IssuerResponse)(nil),     // 13: heptad.v1.IssuerResponse
-	(*EnrollCall_Entry)(nil),   // 14: heptad.v1.EnrollCall.Entry
-	(*UnwrapCall_Entry)(nil),   // 15: heptad.v1.UnwrapCall.Entry
-	(*DataKeySet_Entry)(nil),   // 16: heptad.v1.DataKeySet.Entry
-	(*CertificateChain)(nil),   // 17: heptad.v1.CertificateChain
-	(*JournalEntry)(nil),       // 18: heptad.v1.JournalEntry
-	(*EpochClaim)(nil),         // 19: heptad.v1.EpochClaim
+	(*AppRoleCall)(nil),        // 7: heptad.v1.AppRoleCall
+	(*AppRoleResult)(nil),      // 8: heptad.v1.AppRoleResult
+	(*WalPosition)(nil),        // 9: heptad.v1.WalPosition
+	(*UnwrapCall)(nil),         // 10: heptad.v1.UnwrapCall
+	(*UnwrapBackupCall)(nil),   // 11: heptad.v1.UnwrapBackupCall
+	(*IssuerFailure)(nil),      // 12: heptad.v1.IssuerFailure
+	(*IssuerResult)(nil),       // 13: heptad.v1.IssuerResult
+	(*DataKeySet)(nil),         // 14: heptad.v1.DataKeySet
+	(*IssuerResponse)(nil),     // 15: heptad.v1.IssuerResponse
+	(*EnrollCall_Entry)(nil),   // 16: heptad.v1.EnrollCall.Entry
+	(*UnwrapCall_Entry)(nil),   // 17: heptad.v1.UnwrapCall.Entry
+	(*DataKeySet_Entry)(nil),   // 18: heptad.v1.DataKeySet.Entry
+	(*CertificateChain)(nil),   // 19: heptad.v1.CertificateChain
+	(*JournalEntry)(nil),       // 20: heptad.v1.JournalEntry
+	(*EpochClaim)(nil),         // 21: heptad.v1.EpochClaim
 }
 var file_heptad_v1_issuer_proto_depIdxs = []int32{
-	17, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
+	19, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
 	4,  // 1: heptad.v1.IssuerCall.create_tokens:type_name -> heptad.v1.CreateTokensCall
 	5,  // 2: heptad.v1.IssuerCall.enroll:type_name -> heptad.v1.EnrollCall
 	3,  // 3: heptad.v1.IssuerCall.renew:type_name -> heptad.v1.CertificateRequest
 	3,  // 4: heptad.v1.IssuerCall.certify_channel_key:type_name -> heptad.v1.CertificateRequest
 	3,  // 5: heptad.v1.IssuerCall.certify_signing_key:type_name -> heptad.v1.CertificateRequest
-	7,  // 6: heptad.v1.IssuerCall.report_position:type_name -> heptad.v1.WalPosition
-	8,  // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
+	9,  // 6: heptad.v1.IssuerCall.report_position:type_name -> heptad.v1.WalPosition
+	10, // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
 	6,  // 8: heptad.v1.IssuerCall.login:type_name -> heptad.v1.LoginCall
-	9,  // 9: heptad.v1.IssuerCall.unwrap_backup:type_name -> heptad.v1.UnwrapBackupCall
-	18, // 10: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
-	19, // 11: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
-	14, // 12: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
-	3,  // 13: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
-	15, // 14: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
-	0,  // 15: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
-	10, // 16: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
-	17, // 17: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
-	7,  // 18: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
-	12, // 19: heptad.v1.IssuerResult.data_keys:type_name -> heptad.v1.DataKeySet
-	16, // 20: heptad.v1.DataKeySet.entries:type_name -> heptad.v1.DataKeySet.Entry
-	10, // 21: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
-	11, // 22: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
-	3,  // 23: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	11, // 9: heptad.v1.IssuerCall.unwrap_backup:type_name -> heptad.v1.UnwrapBackupCall
+	20, // 10: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
+	7,  // 11: heptad.v1.IssuerCall.approle:type_name -> heptad.v1.AppRoleCall
+	21, // 12: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
+	16, // 13: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
+	3,  // 14: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
+	3,  // 15: heptad.v1.AppRoleCall.certificate_request:type_name -> heptad.v1.CertificateRequest
+	19, // 16: heptad.v1.AppRoleResult.chain:type_name -> heptad.v1.CertificateChain
+	17, // 17: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
+	0,  // 18: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
+	12, // 19: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
+	19, // 20: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
+	9,  // 21: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
+	14, // 22: heptad.v1.IssuerResult.data_keys:type_name -> heptad.v1.DataKeySet
+	8,  // 23: heptad.v1.IssuerResult.approle:type_name -> heptad.v1.AppRoleResult
+	18, // 24: heptad.v1.DataKeySet.entries:type_name -> heptad.v1.DataKeySet.Entry
+	12, // 25: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
+	13, // 26: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
+	3,  // 27: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_issuer_proto_init() }
@@ -1499,14 +1650,16 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerCall_UnwrapBackup)(nil),
 		(*IssuerCall_ConfirmWrappingKey)(nil),
 		(*IssuerCall_JournalWithdrawals)(nil),
+		(*IssuerCall_Approle)(nil),
 	}
-	file_heptad_v1_issuer_proto_msgTypes[10].OneofWrappers = []any{
+	file_heptad_v1_issuer_proto_msgTypes[12].OneofWrappers = []any{
 		(*IssuerResult_Failure)(nil),
 		(*IssuerResult_Token)(nil),
 		(*IssuerResult_Chain)(nil),
 		(*IssuerResult_Position)(nil),
 		(*IssuerResult_DataKey)(nil),
 		(*IssuerResult_DataKeys)(nil),
+		(*IssuerResult_Approle)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1514,7 +1667,7 @@ func file_heptad_v1_issuer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_issuer_proto_rawDesc), len(file_heptad_v1_issuer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ type VaultClient struct {
 	// Namespace is a Vault Enterprise namespace, or empty.
 	Namespace string
 	Timeout   time.Duration
+	// CACertificates holds, in PEM, the CAs that Transport trusts, or nothing for the system's.
+	CACertificates []byte
 
 	// rateLimitMutex is held by the one request that repeats after status 429.
 	rateLimitMutex sync.Mutex

@@ -60,6 +60,11 @@ func (v *VaultSource) DetectVersion(ctx context.Context) error {
 type VaultMount struct {
 	Type, Accessor string
 	Options        map[string]string
+	// Config has the mount's own TTLs of tokens and leases, or 0 for the server's.
+	Config struct {
+		DefaultLeaseSeconds int64 `json:"default_lease_ttl"`
+		MaxLeaseSeconds     int64 `json:"max_lease_ttl"`
+	}
 }
 
 // IsKVVersion1 returns client.ErrInvalid unless the mount at path is a KV engine.

@@ -1,7 +1,6 @@
 package vaultaccess
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/accessfile"
+	"github.com/rivenmoor/heptad/internal/cli/rolefile"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -97,15 +97,16 @@ func (t *Translation) EncodeAccessFile(access accessfile.Access) ([]byte, error)
 	return append([]byte(header+t.BuildReport().Format("# ")), encoded...), err
 }
 
-// EncodeLoginRules returns text to append to issuer.toml. A comment lists the AppRoles.
+// EncodeAppRoles returns a file for `heptad workload role apply`.
+func (t *Translation) EncodeAppRoles() ([]byte, error) {
+	encoded, err := rolefile.Encode(t.AppRoles)
+	header := "# From `heptad access import-vault`. Review it, then run `heptad workload role apply`.\n\n"
+	return append([]byte(header), encoded...), err
+}
+
+// EncodeLoginRules returns text to append to issuer.toml.
 func (t *Translation) EncodeLoginRules() ([]byte, error) {
-	var lines []string
-	for _, appRole := range t.AppRoles {
-		groups := cmp.Or(strings.Join(appRole.Groups, ", "), "none")
-		lines = append(lines, fmt.Sprintf("%s: workload %s, groups %s", appRole.Path, appRole.Workload, groups))
-	}
-	header := "\n# From `heptad access import-vault`. Review it, then append it to issuer.toml.\n\n" +
-		formatSection("# ", "AppRoles. Enroll each one's workload with `heptad workload token`:", escapeLines(lines))
+	header := "\n# From `heptad access import-vault`. Review it, then append it to issuer.toml.\n\n"
 	encoded, err := toml.Marshal(struct {
 		Rules []config.JWTLogin `toml:"jwt_login,omitempty"`
 	}{t.Logins})

@@ -39,6 +39,8 @@ type role struct {
 	nameClaims, extraNameClaims []string
 	// logins lack a workload and groups. An AppRole has none.
 	logins []config.JWTLogin
+	// appRole is nil for the role of another auth method. It lacks a workload and groups too.
+	appRole *client.AppRole
 	// unsupported names what keeps the role from being migrated.
 	unsupported []string
 	// linkedAccessors holds the other auth methods in which one of the role's entities may have an alias.
@@ -126,31 +128,4 @@ func (s Source) readRoles(ctx context.Context, installation *Installation) error
 		}
 	}
 	return s.readIdentityStore(ctx, installation)
-}
-
-// readAppRoles maps each AppRole to one workload, which an operator enrolls.
-func (s Source) readAppRoles(ctx context.Context, installation *Installation, mount authMount) error {
-	path := "auth/" + mount.path + "/role"
-	settings, err := fetchAll[struct {
-		tokenSettings
-		SecretIDCIDRs []string `json:"secret_id_bound_cidrs"`
-	}](ctx, s, path)
-	if err != nil {
-		return err
-	}
-	var roles []*role
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		r := installation.newRole(mount, name, settings[name].tokenSettings)
-		if roles = append(roles, r); len(settings[name].SecretIDCIDRs) > 0 {
-			installation.addNotice("%s: secret_id_bound_cidrs does not apply to its enrolled workload", r)
-		}
-	}
-	return runStage(ctx, s.Progress, path+" IDs", roles, func(ctx context.Context, r *role) (func(), error) {
-		id, err := fetch[struct {
-			RoleID string `json:"role_id"`
-		}](ctx, s, path+"/"+r.name+"/role-id")
-		return func() {
-			r.aliasName, r.constants = id.RoleID, map[string]string{"name": id.RoleID, "metadata.role_name": r.name}
-		}, err
-	})
 }

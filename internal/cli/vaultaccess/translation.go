@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/vaultpolicy"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -19,7 +20,7 @@ const policySeparator = "+"
 type Translation struct {
 	*Installation
 	Logins   []config.JWTLogin
-	AppRoles []AppRole
+	AppRoles []client.AppRole
 
 	translator *vaultpolicy.Translator
 	// groups and workloads map the name of each grantee to its access.
@@ -27,14 +28,6 @@ type Translation struct {
 	templates         []*migratedRole
 	omittedRoles      []*role
 	foundValues       map[valueSearchID][]map[string]string
-}
-
-// AppRole is the identity of an AppRole. Its workload also has the grants of its groups, since an enrolled one has
-// none.
-type AppRole struct {
-	// Path is that of the role in Vault.
-	Path, Workload string
-	Groups         []string
 }
 
 type grantee struct {
@@ -131,16 +124,14 @@ func (t *Translation) translateRole(r *role) {
 	isTemplated := slices.ContainsFunc(t.buildACL(r.policyNames, nil).ListRules(), func(rule *vaultpolicy.Rule) bool {
 		return len(rule.ListExpressions()) > 0
 	})
-	if !isTemplated {
+	if isTemplated {
+		t.addWorkloads(migrated)
+	} else {
 		migrated.groups = t.selectGroups(r.policyNames)
 	}
-	if isTemplated || len(r.logins) == 0 {
-		t.addWorkloads(migrated)
-	}
-	if len(r.logins) == 0 {
-		t.AppRoles = append(t.AppRoles, AppRole{
-			Path: "auth/" + r.mount.path + "/role/" + r.name, Workload: r.getWorkloadName(), Groups: migrated.groups,
-		})
+	if r.appRole != nil {
+		r.appRole.Workload, r.appRole.Groups = r.getWorkloadName(), migrated.groups
+		t.AppRoles = append(t.AppRoles, *r.appRole)
 	}
 	for _, login := range r.logins {
 		login.Workload, login.Groups = migrated.formatTemplate(), migrated.groups

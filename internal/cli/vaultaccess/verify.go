@@ -61,10 +61,12 @@ type Cluster struct {
 	// blocksByTarget holds the blocked principals, by the target of each mount.
 	blocksByTarget map[string][]string
 	missingKeys    []Difference
+	// appRoles holds, by their names, the cluster's roles that Vault has too.
+	appRoles map[string]client.AppRole
 }
 
-// ReadCluster needs an operator or an administrator of the mounts' namespaces. It adds the keys that only the cluster
-// has to the mounts, because grants cover them too. timeout bounds each request.
+// ReadCluster needs an operator or an administrator of the mounts' namespaces, and for AppRoles an operator. It adds
+// the keys that only the cluster has to the mounts, because grants cover them too. timeout bounds each request.
 func (i *Installation) ReadCluster(
 	ctx context.Context, session *client.Session, timeout time.Duration,
 ) (*Cluster, error) {
@@ -79,6 +81,9 @@ func (i *Installation) ReadCluster(
 	for _, mount := range i.Mounts {
 		if err := cluster.readAccess(ctx, session, mount, timeout); err != nil {
 			return nil, err
+		}
+		if mount.IsAppRole { // Its keys hold no values.
+			continue
 		}
 		isAbsent := map[string]bool{}
 		for _, name := range mount.GetKeyNames() {
@@ -102,7 +107,8 @@ func (i *Installation) ReadCluster(
 				Difference{Kind: DifferenceMissing, Key: firstKey, KeyCount: len(isAbsent)})
 		}
 	}
-	return cluster, nil
+	cluster.appRoles, err = i.readClusterAppRoles(ctx, session, timeout)
+	return cluster, err
 }
 
 func (c *Cluster) readAccess(
@@ -160,14 +166,10 @@ func (t *Translation) listIdentities(cluster *Cluster) (identities []identity) {
 			names[grantee[len(cluster.domainID):]] = true
 		}
 		for _, name := range slices.Sorted(maps.Keys(names)) {
-			entry := identity{
+			identities = append(identities, identity{
 				label: fmt.Sprintf("%s, as %s", r.role, pki.UnescapeName(name)), policyNames: r.policyNames,
-				resolve: r.buildResolver(r.parseName(name)), name: name,
-			}
-			if len(r.logins) > 0 { // An enrolled workload has no groups.
-				entry.groups = r.groups
-			}
-			identities = append(identities, entry)
+				resolve: r.buildResolver(r.parseName(name)), name: name, groups: r.groups,
+			})
 		}
 	}
 	return identities
@@ -195,8 +197,11 @@ func (s Source) Verify(ctx context.Context, t *Translation, cluster *Cluster) (V
 	identities := t.listIdentities(cluster)
 	result := Verification{IdentityCount: len(identities), Differences: append([]Difference{}, cluster.missingKeys...)}
 	for _, mount := range t.Mounts {
-		result.KeyCount += len(mount.GetKeyNames())
+		if !mount.IsAppRole {
+			result.KeyCount += len(mount.GetKeyNames())
+		}
 	}
+	result.Differences = append(result.Differences, t.compareAppRoles(cluster)...)
 	for _, r := range t.omittedRoles {
 		result.Differences = append(result.Differences, Difference{Kind: DifferenceMissing, Identity: r.String()})
 	}
@@ -255,7 +260,11 @@ func (c *identityCheck) compareMount(ctx context.Context, mount *vaultpolicy.Mou
 	for _, class := range classes {
 		isReported := map[DifferenceKind]bool{}
 		for _, name := range class.Samples {
-			wider, narrower := mount.CompareAccess(name, class.Permission, getCapabilities)
+			permission := class.Permission
+			if mount.IsAppRole && getCapabilities(mount.BuildListPath(name))&vaultpolicy.CapabilityList != 0 {
+				permission |= grants.GetPermission(mount.Target+name+"/") & client.PermissionList // It allows that list too.
+			}
+			wider, narrower := mount.CompareAccess(name, permission, getCapabilities)
 			for kind, operations := range map[DifferenceKind][]string{DifferenceWider: wider, DifferenceNarrower: narrower} {
 				if len(operations) > 0 && !isReported[kind] {
 					isReported[kind] = true

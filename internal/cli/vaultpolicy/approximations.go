@@ -51,6 +51,9 @@ func (t *translation) reportLostCapabilities(name string, section int, p *patter
 
 // reportLostList reports a rule that allows the list of prefix by its path without the slash, if no grant does.
 func (t *translation) reportLostList(prefix string) {
+	if t.mount.IsAppRole { // The grant on the key of that name allows it.
+		return
+	}
 	path := t.mount.BuildListPath(prefix)
 	capabilities, winner := t.acl.findPath(path)
 	if capabilities&CapabilityList != 0 && t.grants.GetPermission(t.mount.Target+prefix)&client.PermissionList == 0 {

@@ -115,14 +115,14 @@ func (m *Mount) CompareAccess(
 		capabilities[section] = getCapabilities(path)
 	}
 	isListed := getCapabilities(m.BuildListPath(name))&CapabilityList != 0
-	showsNames := isListed || m.computePermission(capabilities)&client.PermissionList != 0
+	showsNames := isListed || !m.hasList(name) || m.computePermission(capabilities)&client.PermissionList != 0
 	if permission&(client.PermissionRead|client.PermissionList) == client.PermissionList && !showsNames {
 		wider = append(wider, "list")
 	}
 	for _, operation := range m.getOperations() {
 		isInVault := capabilities[operation.section]&operation.capability != 0
 		if operation.capability == CapabilityList {
-			isInVault = isListed
+			isInVault = isListed && m.hasList(name)
 		}
 		switch isInCluster := operation.isAllowedBy(permission); {
 		case isInVault && !isInCluster:

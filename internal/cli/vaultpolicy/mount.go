@@ -26,6 +26,8 @@ type Mount struct {
 	// Path has no trailing slash. Target, with one, is the prefix of its keys in the cluster.
 	Path, Target string
 	IsVersion1   bool
+	// IsAppRole marks an AppRole auth method, whose keys are its routes. It needs IsVersion1, for paths without sections.
+	IsAppRole bool
 
 	names []string
 	root  tree
@@ -85,7 +87,11 @@ func (m *Mount) getListSection() int {
 }
 
 // BuildListPath returns the path of the list that shows name, a key or a prefix with a trailing slash, as its content.
+// A route of an AppRole is listed itself.
 func (m *Mount) BuildListPath(name string) string {
+	if m.IsAppRole && name != "" && !strings.HasSuffix(name, "/") {
+		name += "/"
+	}
 	return m.ListPaths(name[:strings.LastIndexByte(name, '/')+1])[m.getListSection()]
 }
 
@@ -125,7 +131,21 @@ var version2Operations = []Operation{
 	{"list", sectionMetadata, CapabilityList, client.PermissionList, false},
 }
 
+var appRoleOperations = []Operation{
+	{"read", sectionData, CapabilityRead, client.PermissionRead, true},
+	{"update", sectionData, CapabilityUpdate, client.PermissionPut, true},
+	{"list", sectionData, CapabilityList, client.PermissionList, false},
+}
+
+// hasList reports whether a list can concern the key name.
+func (m *Mount) hasList(name string) bool {
+	return !m.IsAppRole || name == "role" || strings.HasSuffix(name, "/secret-id")
+}
+
 func (m *Mount) getOperations() []Operation {
+	if m.IsAppRole {
+		return appRoleOperations
+	}
 	if m.IsVersion1 {
 		return version1Operations
 	}
@@ -163,7 +183,7 @@ func (m *Mount) computePermission(capabilities KeyCapabilities) client.Permissio
 			permission |= client.PermissionList
 		}
 	}
-	if permission&client.PermissionPut == 0 {
+	if permission&client.PermissionPut == 0 || m.IsAppRole {
 		permission &^= client.PermissionWrite
 	}
 	return addImplied(permission)

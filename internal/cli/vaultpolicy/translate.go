@@ -193,12 +193,15 @@ func (t *translation) visitKeys(prefix string, names []string, sections director
 	isListed := len(names) > 0 && t.acl.GetCapabilities(t.mount.BuildListPath(prefix))&CapabilityList != 0
 	for _, name := range names {
 		capabilities, winners := sections.findKey(name)
+		if t.mount.IsAppRole {
+			isListed = t.acl.GetCapabilities(t.mount.BuildListPath(prefix+name))&CapabilityList != 0
+		}
 		if !isListed { // On a key's own path, list concerns the directory of that name.
 			capabilities[t.mount.getListSection()] &^= CapabilityList
 		}
 		permission := t.mount.computePermission(capabilities)
 		granted := t.addGrant(prefix+name, permission, inherited)
-		if granted != inherited {
+		if granted != inherited && t.mount.hasList(prefix+name) {
 			t.reportShownNames(prefix+name, winners[sectionData:][:1], winners[sectionMetadata:][:1], capabilities)
 		}
 		for section, winner := range winners {

@@ -2,14 +2,34 @@ package agent
 
 import (
 	"cmp"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spiffe/go-spiffe/v2/svid/x509svid"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
-// tokenPolicies is nominal: the grants of the token's identity decide what it may do.
-var tokenPolicies = []string{"default"}
+// listGroupPolicies returns the policies after which `access import-vault` has named groups.
+func listGroupPolicies(groups []string) []string {
+	names := []string{}
+	for _, group := range groups {
+		if joined, isPolicy := strings.CutPrefix(pki.UnescapeName(group), "vault/"); isPolicy {
+			names = append(names, strings.Split(joined, "+")...)
+		}
+	}
+	return names
+}
+
+// listPolicyNames returns nominal policies: the grants of the session's identity decide what a token may do.
+func listPolicyNames(session *client.Session) []string {
+	groups, _ := session.ListGroups() // The session's certificate has been parsed before.
+	return slices.Compact(slices.Sorted(slices.Values(append(listGroupPolicies(groups), "default"))))
+}
 
 func loginWithCertificate(c *call) error {
 	c.parameters.ignoreNames("name") // Vault's role; the certificate alone selects the identity.
@@ -39,7 +59,8 @@ func lookUpToken(c *call) error {
 	t := c.token
 	return c.sendData(map[string]any{
 		"id": getBearerToken(c.request), "accessor": t.accessor, "type": t.getType(), "display_name": c.session.GetID(),
-		"entity_id": "", "path": "auth/token/create", "policies": tokenPolicies, "meta": buildTokenMetadata(t),
+		"entity_id": "", "path": "auth/token/create", "policies": listPolicyNames(c.session),
+		"meta":          buildTokenMetadata(t),
 		"creation_time": t.creationTime.Unix(), "issue_time": t.creationTime.UTC(), "creation_ttl": int64(t.lifetime / time.Second),
 		"ttl": t.getRemainingSeconds(), "expire_time": t.expiryTime.Load(), "explicit_max_ttl": 0,
 		"num_uses": 0, "orphan": t.parent == nil, "renewable": t.isRenewable,
@@ -112,10 +133,14 @@ func createToken(c *call) error {
 }
 
 func buildTokenMetadata(t *token) map[string]string {
-	return map[string]string{"spiffe_id": t.session.GetID()}
+	metadata := map[string]string{}
+	maps.Copy(metadata, t.metadata)
+	metadata["spiffe_id"] = t.session.GetID()
+	return metadata
 }
 
 func (c *call) sendAuth(t *token, secret string) error {
+	tokenPolicies := listPolicyNames(t.session)
 	auth := appendJSON(nil, map[string]any{
 		"client_token": secret, "accessor": t.accessor, "policies": tokenPolicies, "token_policies": tokenPolicies,
 		"metadata": buildTokenMetadata(t), "lease_duration": t.getRemainingSeconds(), "renewable": t.isRenewable,

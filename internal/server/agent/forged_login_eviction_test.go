@@ -28,7 +28,7 @@ func isLoginEvicted(t *testing.T, validHost string) bool {
 		}
 		arrivedCount.Add(1)
 		c := &call{agent: a, request: request}
-		_ = c.runInLoginQueues(buildJWT("provider", request.URL.Path, 0), func() error {
+		_ = c.runInLoginQueues(buildJWTSource(buildJWT("provider", request.URL.Path, 0)), func() error {
 			<-hasEnded
 			return nil
 		})

@@ -41,7 +41,12 @@ const (
 	maxLoginRetryDelay = 500 * time.Millisecond
 )
 
-var jwtLoginRoute = methodTable{http.MethodPut: logInWithJWT}
+var loginRoute = methodTable{http.MethodPut: func(c *call) error {
+	if fields := c.parameters.fields; fields["jwt"] == nil && (fields["role_id"] != nil || fields["secret_id"] != nil) {
+		return logInWithSecretID(c)
+	}
+	return logInWithJWT(c)
+}}
 
 // isLoginPath accepts any mount path of an auth method, such as auth/jwt, auth/kubernetes or auth/k8s-prod.
 // The issuer's rules decide by the JWT and the role.
@@ -91,26 +96,49 @@ func logInWithJWT(c *call) error {
 	var jwt, role string
 	c.parameters.takeValue("jwt", &jwt, "a string")
 	if jwt = strings.TrimSpace(jwt); c.parameters.err != nil || jwt == "" {
-		return newBadRequestError("missing jwt: %s", supportedAuthMethods)
+		return newBadRequestError("missing jwt or role_id: %s", supportedAuthMethods)
 	}
 	c.parameters.takeValue("role", &role, "a string")
 	if c.parameters.err != nil {
 		return c.parameters.err
 	}
+	return c.completeLogin(buildJWTSource(jwt), func() (*heldCertificate, tokenTerms, error) {
+		certificate, err := c.obtainLoginCertificate(jwt, role)
+		return certificate, tokenTerms{lifetime: defaultTokenLifetime}, err
+	})
+}
+
+// loginSource selects the queues of a login. Nothing in it is verified.
+type loginSource struct{ provider, subject, credential string }
+
+func buildJWTSource(jwt string) loginSource {
+	provider, subject := getUnverifiedClaims(jwt)
+	return loginSource{provider: provider, subject: subject, credential: jwt}
+}
+
+// tokenTerms describes the token of a login.
+type tokenTerms struct {
+	lifetime time.Duration
+	metadata map[string]string
+}
+
+// completeLogin answers with a token for the certificate that obtainCertificate returns.
+func (c *call) completeLogin(source loginSource, obtainCertificate func() (*heldCertificate, tokenTerms, error)) error {
 	var certificate *heldCertificate
+	var terms tokenTerms
 	var t *token
 	var secret string
-	if err := c.runInLoginQueues(jwt, func() (err error) {
-		certificate, err = c.obtainLoginCertificate(jwt, role)
+	if err := c.runInLoginQueues(source, func() (err error) {
+		certificate, terms, err = obtainCertificate()
 		if err == nil && c.agent.batchTokens == nil {
-			t, secret, err = c.createLoginToken(certificate)
+			t, secret, err = c.createLoginToken(certificate, terms)
 		}
 		return err
 	}); err != nil {
 		return err
 	}
 	if c.agent.batchTokens != nil {
-		expiryTime := selectEarlierTime(time.Now().Add(defaultTokenLifetime), certificate.identity.NotAfter)
+		expiryTime := selectEarlierTime(time.Now().Add(terms.lifetime), certificate.identity.NotAfter)
 		return c.sendBatchToken(encodeLoginCredential(certificate.credential), expiryTime)
 	}
 	return c.sendAuth(t, secret)
@@ -118,9 +146,9 @@ func logInWithJWT(c *call) error {
 
 // runInLoginQueues repeats run while no issuer can serve it. Between attempts it holds no permit, so logins
 // that wait for a provider's keys, as forged ones can, stall no queue.
-func (c *call) runInLoginQueues(jwt string, run func() error) error {
-	logins, digest := c.agent.logins, sha256.Sum256([]byte(jwt))
-	provider, subject := getUnverifiedClaims(jwt)
+func (c *call) runInLoginQueues(source loginSource, run func() error) error {
+	logins, digest := c.agent.logins, sha256.Sum256([]byte(source.credential))
+	provider, subject := source.provider, source.subject
 	hasShare := logins.shares.tryAcquire(provider, c.agent.connections.limit)
 	if hasShare {
 		defer logins.shares.release(provider)
@@ -190,7 +218,7 @@ func buildPrincipalKey(identity pki.Identity) string {
 	return fmt.Sprint(identity.ID, identity.Groups, identity.OmittedGroups)
 }
 
-func (c *call) createLoginToken(certificate *heldCertificate) (t *token, secret string, err error) {
+func (c *call) createLoginToken(certificate *heldCertificate, terms tokenTerms) (t *token, secret string, err error) {
 	principal := buildPrincipalKey(certificate.identity)
 	session, err := c.agent.openLoginSession(certificate.credential)
 	if err != nil {
@@ -207,7 +235,7 @@ func (c *call) createLoginToken(certificate *heldCertificate) (t *token, secret 
 		selected := c.agent.logins.selectSession(principal, session, refused)
 		switch err := selected.CheckAdmission(c.ctx); {
 		case err == nil:
-			if t, secret, err = c.agent.logins.addToken(principal, session, selected, refused); t != nil || err != nil {
+			if t, secret, err = c.agent.logins.addToken(principal, session, selected, refused, terms); t != nil || err != nil {
 				return t, secret, err
 			}
 		case selected != session && (errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)):
@@ -247,7 +275,9 @@ func (w *loginWorkload) selectSession(own, refused *client.Session) *client.Sess
 
 // addToken returns a token that ends with both sessions' certificates and uses selected. It returns nil
 // if selectSession would now choose another session.
-func (s *loginSet) addToken(principal string, own, selected, refused *client.Session) (t *token, secret string, err error) {
+func (s *loginSet) addToken(
+	principal string, own, selected, refused *client.Session, terms tokenTerms,
+) (t *token, secret string, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	w := s.byPrincipal[principal]
@@ -266,7 +296,8 @@ func (s *loginSet) addToken(principal string, own, selected, refused *client.Ses
 		}
 	}
 	t = &token{workload: &w.workload, session: selected, maxExpiryTime: selectEarlierTime(own.GetExpiryTime(), selected.GetExpiryTime()), isRenewable: true}
-	return t, s.tokens.addToken(t, defaultTokenLifetime), nil
+	t.metadata = terms.metadata
+	return t, s.tokens.addToken(t, terms.lifetime), nil
 }
 
 func (w *loginWorkload) removeOldestSession() {

@@ -28,7 +28,7 @@ func TestStalledLoginsHoldAtMostQuarterOfConnections(t *testing.T) {
 				pendingCount.Add(1)
 				logins.Go(func() {
 					defer pendingCount.Add(-1)
-					if c.runInLoginQueues(jwt, func() error { time.Sleep(duration); return result }) == nil {
+					if c.runInLoginQueues(buildJWTSource(jwt), func() error { time.Sleep(duration); return result }) == nil {
 						successCount.Add(1)
 					}
 				})

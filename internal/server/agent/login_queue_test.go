@@ -67,7 +67,7 @@ func TestWaitingLoginsLeaveConnectionsFree(t *testing.T) {
 		protectConnection(request.Context())
 		if number := arrivedCount.Add(1); number <= connectionLimit {
 			c := &call{agent: a, request: request}
-			_ = c.runInLoginQueues(buildJWT("healthy", fmt.Sprint(number), 0), func() error {
+			_ = c.runInLoginQueues(buildJWTSource(buildJWT("healthy", fmt.Sprint(number), 0)), func() error {
 				<-hasEnded
 				return nil
 			})
@@ -112,7 +112,7 @@ func (a *Agent) newLoginRequest(t *testing.T) *http.Request {
 // runLogin holds the login queues for duration, and then returns result.
 func (a *Agent) runLogin(t *testing.T, jwt string, duration time.Duration, result error) error {
 	c := &call{agent: a, request: a.newLoginRequest(t)}
-	return c.runInLoginQueues(jwt, func() error {
+	return c.runInLoginQueues(buildJWTSource(jwt), func() error {
 		time.Sleep(duration)
 		return result
 	})

@@ -19,7 +19,7 @@ func TestRepeatedLoginsDoNotStallQueue(t *testing.T) {
 		runLogin := func(index int, availableTime time.Time) error {
 			c := &call{agent: a, request: a.newLoginRequest(t)}
 			defer func() { c.cancel() }()
-			return c.runInLoginQueues(buildJWT("provider", fmt.Sprint(index), 0), func() error {
+			return c.runInLoginQueues(buildJWTSource(buildJWT("provider", fmt.Sprint(index), 0)), func() error {
 				if time.Now().Before(availableTime) {
 					return issuerapi.ErrUnavailable
 				}

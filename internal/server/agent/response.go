@@ -123,7 +123,11 @@ func (c *call) finishEnvelope(body, auth []byte) []byte {
 		slices.Sort(names)
 		c.warnings = append(c.warnings, fmt.Sprintf("Endpoint ignored these unrecognized parameters: %v", names))
 	}
-	body = append(body, `,"wrap_info":null,"warnings":`...)
+	if c.wrapInfo == nil {
+		body = append(body, `,"wrap_info":null,"warnings":`...)
+	} else {
+		body = append(appendJSON(append(body, `,"wrap_info":`...), c.wrapInfo), `,"warnings":`...)
+	}
 	if c.warnings == nil {
 		body = append(body, jsonNull...)
 	} else {

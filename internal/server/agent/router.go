@@ -22,7 +22,7 @@ const (
 	mergePatchType = "application/merge-patch+json"
 	revokeSelfPath = "auth/token/revoke-self"
 
-	supportedAuthMethods = "the supported auth methods are jwt, kubernetes, cert and token"
+	supportedAuthMethods = "the supported auth methods are approle, jwt, kubernetes, cert and token"
 )
 
 // call is one HTTP request in progress.
@@ -40,11 +40,14 @@ type call struct {
 	session       *client.Session
 	parameters    parameters
 	warnings      []string
+	wrapInfo      map[string]any
 	mount         mount
 	// path is the decoded URL path after the route. key is the mount's target, a slash and path.
 	path, key string
 	// readsValue is set for the routes that read a secret's value.
 	readsValue bool
+	// allowsWrapping is set for the routes whose response to a PUT can be wrapped.
+	allowsWrapping bool
 	// queueTimeout, unless zero, replaces the agent's timeout for the waits of runInQueue.
 	queueTimeout time.Duration
 }
@@ -58,6 +61,9 @@ var publicRoutes = map[string]methodTable{
 	"sys/leader":      {http.MethodGet: getLeader},
 	"sys/init":        {http.MethodGet: getInitStatus},
 	"auth/cert/login": {http.MethodPut: loginWithCertificate},
+
+	"sys/wrapping/unwrap": {http.MethodPut: unwrapSecretID},
+	"sys/wrapping/lookup": {http.MethodGet: lookUpWrapping, http.MethodPut: lookUpWrapping},
 }
 
 var tokenRoutes = map[string]methodTable{
@@ -116,10 +122,11 @@ func (c *call) dispatchRequest() error {
 		return errNotFound
 	}
 	route, maxBodyBytes := publicRoutes[path], maxAnonymousBodyBytes
-	if route == nil && isLoginPath(path) {
-		route = jwtLoginRoute
+	roleRoute, isRolePath := c.findAppRoleRoute(path)
+	if route == nil && roleRoute == nil && isLoginPath(path) {
+		route = loginRoute
 	}
-	if route == nil && strings.HasPrefix(path, "auth/") && !isWithinPath(path, "auth/token") {
+	if route == nil && !isRolePath && strings.HasPrefix(path, "auth/") && !isWithinPath(path, "auth/token") {
 		return newBadRequestError("unsupported path %.200q: %s", path, supportedAuthMethods)
 	}
 	if route == nil {
@@ -131,7 +138,9 @@ func (c *call) dispatchRequest() error {
 		c.session, maxBodyBytes = c.token.session, maxAuthenticatedBodyBytes
 	}
 	method, err := c.parseQuery()
-	if err == nil && route == nil {
+	if err == nil && route == nil && isRolePath {
+		route, err = roleRoute, c.checkAppRoleRoute(roleRoute, path, method)
+	} else if err == nil && route == nil {
 		route, err = c.findRoute(path, method)
 	}
 	if err != nil {
@@ -141,7 +150,7 @@ func (c *call) dispatchRequest() error {
 	if handler == nil {
 		return newStatusError(http.StatusMethodNotAllowed, "unsupported operation: method %.20s, expected one of %v", method, slices.Sorted(maps.Keys(route)))
 	}
-	if err := checkVaultHeaders(request.Header); err != nil {
+	if err := checkVaultHeaders(request.Header, c.allowsWrapping && method == http.MethodPut); err != nil {
 		return err
 	}
 	if method == http.MethodPatch {

@@ -21,7 +21,8 @@ func (s *workloadSet) keepPreviousCredentials(previous *Agent) {
 	}
 	for name, w := range previous.workloads.byName {
 		used := w.getAdoptedCertificate()
-		hasOtherSource := name == ownWorkloadName && (s.clientConfig.JWTFile != "" || s.clientConfig.CredentialFile != w.files.certificateName)
+		hasOtherSource := name == ownWorkloadName &&
+			(s.clientConfig.GetLoginFile() != "" || s.clientConfig.CredentialFile != w.files.certificateName)
 		if used == nil || hasOtherSource || w.directory.isReplaced() || isUsable(w.files.loadCertificate(nil)) {
 			continue
 		}
@@ -77,7 +78,7 @@ func (s *workloadSet) inheritTokens(previous *Agent, name string) {
 // may start long after the new trust file arrives, so it is left to logInAsSuccessor.
 func (s *workloadSet) succeedAgent(previous *Agent) error {
 	if s.agent.config.TokenPath != "" {
-		if s.clientConfig.JWTFile != "" {
+		if s.clientConfig.GetLoginFile() != "" {
 			s.agent.predecessor.Store(cmp.Or(previous.predecessor.Load(), previous))
 		} else if err := s.reloadOwnWorkload(); err != nil && s.byName[ownWorkloadName] == nil { // Otherwise each reload reports it.
 			return err

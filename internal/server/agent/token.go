@@ -39,6 +39,8 @@ type token struct {
 	// maxExpiryTime is zero only for the token in a token file, which never expires.
 	maxExpiryTime time.Time
 	isRenewable   bool
+	// metadata is that of an AppRole's login, or nil.
+	metadata map[string]string
 	// lineage is nil unless this is a token file's token that has outlasted a certificate.
 	lineage atomic.Pointer[lineage]
 

@@ -7,15 +7,16 @@ import (
 
 // unsupportedHeaders request a protection that the agent does not provide.
 var unsupportedHeaders = []struct{ name, feature string }{
-	{"X-Vault-Wrap-TTL", "response wrapping"},
+	{wrapTTLHeader, "response wrapping of anything but a new secret ID"},
 	{"X-Vault-MFA", "multi-factor authentication"},
 }
 
 // checkVaultHeaders refuses a header whose omission would change the meaning of the request. The consistency headers,
 // such as X-Vault-Index, need no handling, because every read reflects all saved writes.
-func checkVaultHeaders(header http.Header) error {
+func checkVaultHeaders(header http.Header, allowsWrapping bool) error {
 	for _, unsupported := range unsupportedHeaders {
-		if len(header.Values(unsupported.name)) > 0 {
+		isAllowed := allowsWrapping && unsupported.name == wrapTTLHeader
+		if !isAllowed && len(header.Values(unsupported.name)) > 0 {
 			return newBadRequestError("%s is not supported: remove the header %s", unsupported.feature, unsupported.name)
 		}
 	}

@@ -67,7 +67,7 @@ func (s *workloadSet) loadInitial(ctx context.Context, previous *Agent) error {
 	if s.agent.config.TokenPath == "" {
 		return nil
 	}
-	if s.clientConfig.JWTFile != "" {
+	if s.clientConfig.GetLoginFile() != "" {
 		switch w, err := s.logInOwnWorkload(ctx); {
 		case err == nil:
 			s.byName[ownWorkloadName] = w
@@ -84,7 +84,7 @@ func (s *workloadSet) loadInitial(ctx context.Context, previous *Agent) error {
 
 // reloadOwnWorkload follows the first login, if the workload has a JWT. Its session logs in again by itself.
 func (s *workloadSet) reloadOwnWorkload() error {
-	if s.clientConfig.JWTFile == "" {
+	if s.clientConfig.GetLoginFile() == "" {
 		return s.reloadWorkload(ownWorkloadName, credentialFiles{certificateName: s.clientConfig.CredentialFile, keyName: s.clientConfig.CredentialFile})
 	}
 	w := s.byName[ownWorkloadName]
@@ -95,7 +95,14 @@ func (s *workloadSet) reloadOwnWorkload() error {
 func (s *workloadSet) logInOwnWorkload(ctx context.Context) (*workload, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.agent.config.Timeout)
 	defer cancel()
-	session, err := s.agent.host.LogIn(ctx, s.agent.buildLoginConfig(s.clientConfig, client.NewJWTFileReader(s.clientConfig.JWTFile)))
+	file := s.clientConfig
+	loginConfig := s.agent.buildLoginConfig(file, client.NewJWTFileReader(file.GetLoginFile()))
+	if file.SecretIDFile != "" {
+		loginConfig.AppRole = &client.AppRoleLogin{
+			RoleID: file.RoleID, Mount: file.AppRoleMount, GetSecretID: loginConfig.GetJWT,
+		}
+	}
+	session, err := s.agent.host.LogIn(ctx, loginConfig)
 	return &workload{session: session, budget: newWorkloadBudget()}, err
 }
 

@@ -80,6 +80,8 @@ func (c *call) dispatch(ctx context.Context) ([]*wire.IssuerResult, error) {
 		return c.enrollWorkloads(ctx, kind.Enroll.GetEntries())
 	case *wire.IssuerCall_Login:
 		return c.logInWorkload(ctx, kind.Login)
+	case *wire.IssuerCall_Approle:
+		return c.handleAppRoleCall(ctx, kind.Approle)
 	case *wire.IssuerCall_Renew:
 		return c.renewCertificate(ctx, kind.Renew)
 	case *wire.IssuerCall_CertifyChannelKey:

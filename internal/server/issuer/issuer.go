@@ -94,6 +94,7 @@ type service struct {
 	// registeredIDs also holds those in queuedRegistrations.
 	registeredIDs       *lru.Cache[string, struct{}]
 	queuedRegistrations chan string
+	appRoles            *appRoleBackend
 
 	// getLatestMembers follows the cluster, unlike members.
 	getLatestMembers func() *membership.MemberList
@@ -172,6 +173,9 @@ func (s *service) run(ctx context.Context) (err error) {
 	s.writeCluster = func(ctx context.Context, operations []*wire.Operation) ([]*wire.OperationResult, error) {
 		return writeOperations(ctx, session, operations)
 	}
+
+	s.appRoles = &appRoleBackend{service: s, listenAddress: listener.Addr().(*net.TCPAddr).AddrPort()}
+	defer s.appRoles.close()
 
 	logger.Info("issuer is listening", "company", settings.Company, "address", listener.Addr().String(), "cluster_id", s.clusterID.String())
 	ctx, cancel := context.WithCancel(ctx)

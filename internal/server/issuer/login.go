@@ -43,13 +43,8 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}
-	parsed, err := pki.ParseChain(chain)
+	identity, err := c.admitLogin(ctx, chain)
 	if err != nil {
-		return nil, err
-	}
-	identity := &membership.Identity{Identity: parsed.GetUnverifiedIdentity(), Member: c.member}
-	identity.Fingerprints = append(identity.Fingerprints, c.members.GetRootFingerprint(c.member))
-	if err := c.checkAdmission(ctx, buildSubjectOf(&identity.Identity)); err != nil {
 		return nil, err
 	}
 	c.openSession(chain, identity)
@@ -58,4 +53,15 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	c.logger.Info("workload logged in", "workload", login.WorkloadName, "groups", login.Groups,
 		"jwt_issuer", login.Rule.Issuer, "jwt_subject", login.Subject)
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
+}
+
+// admitLogin returns the identity of a chain that this process has just issued, if the cluster admits it.
+func (c *call) admitLogin(ctx context.Context, chain *wire.CertificateChain) (*membership.Identity, error) {
+	parsed, err := pki.ParseChain(chain)
+	if err != nil {
+		return nil, err
+	}
+	identity := &membership.Identity{Identity: parsed.GetUnverifiedIdentity(), Member: c.member}
+	identity.Fingerprints = append(identity.Fingerprints, c.members.GetRootFingerprint(c.member))
+	return identity, c.checkAdmission(ctx, buildSubjectOf(&identity.Identity))
 }

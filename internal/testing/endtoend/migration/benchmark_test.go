@@ -58,6 +58,7 @@ func BenchmarkMigration(b *testing.B) {
 		{"translate", "heptad access import-vault --output access.toml --login-rules rules.toml" + mountFlags,
 			"AppRoles: 250"},
 		{"apply", "heptad access apply access.toml", "Applied the plan"},
+		{"apply-roles", "heptad workload role apply approles.toml", "applied: 250"},
 		{"killed-import", "timeout -s KILL 40 " + importKeys + " || echo killed", "killed"},
 		{"resumed-import", importKeys, " unchanged, 0 skipped"},
 		{"repeated-import", importKeys, "100000 unchanged"},

@@ -3,9 +3,7 @@ package migration
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -88,6 +86,7 @@ func TestGuide(t *testing.T) {
 	vault, ci, kubernetes := startVault(t), jwtlogintest.NewProvider(t), jwtlogintest.NewProvider(t)
 	apiServer := jwtlogintest.NewAPIServer(t)
 	provisionCompany(vault, ci, apiServer)
+	clients := provisionAppRoleClients(vault)
 	vault.writePolicy("migration", listCodeBlocks(t, "vault-translation.md", "hcl")[0])
 	m := newMigration(t, vault, endtoend.StartCluster(t, endtoend.Options{}))
 	agentAddress := porttest.ReserveAddress(t)
@@ -97,29 +96,33 @@ func TestGuide(t *testing.T) {
 		kubernetes.EncodeKeySet(), jwtlogintest.ReviewerToken, signServiceAccountToken(kubernetes, "default", "default"))
 
 	blocks := listCodeBlocks(t, "migrate-from-vault.md", "sh")
-	script := strings.Join(blocks[:len(blocks)-1], "")
+	script := strings.Join(blocks[:len(blocks)-2], "")
+	agentScript, finalScript := blocks[len(blocks)-2], blocks[len(blocks)-1]
 	output := m.requireStatus(0, kubectl+script)
 	require.Contains(t, output, regexp.MustCompile(`# prints: (.*)`).FindStringSubmatch(script)[1])
 	require.Contains(t, m.readFile("access.toml"),
 		`# - policy "billing", line 4: path "secret/data/+/shared": the wildcard`)
 	t.Run("Differences", func(t *testing.T) { checkDifferences(t, *m, vault) })
 
-	agent := m.buildShell(blocks[len(blocks)-1] + "wait")
+	agent := m.buildShell(agentScript + "wait")
 	agent.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	require.NoError(t, agent.Start())
 	t.Cleanup(func() {
 		require.NoError(t, syscall.Kill(-agent.Process.Pid, syscall.SIGKILL))
 		_ = agent.Wait() // It was killed.
 	})
-	vault.stop()
+	server := agenttest.Caller{URL: "http://" + agentAddress, Transport: &http.Transport{}}
 	endtoend.WaitUntil(t, func() error {
-		_, err := os.Stat(filepath.Join(m.directory, "tokens", "billing"))
+		_, err := server.Send(t.Context(), "GET", "sys/leader", "")
 		return err
 	})
-	billing := agenttest.Caller{URL: "http://" + agentAddress, Token: m.readFile("tokens/billing"),
-		Transport: &http.Transport{}}
-	t.Run("AppRole", func(t *testing.T) { checkBilling(t, billing) })
-	t.Run("Logins", func(t *testing.T) { checkLogins(t, billing.WithToken(""), ci, kubernetes, apiServer) })
+	m.requireStatus(4, finalScript)
+	t.Run("Adoption", func(t *testing.T) { clients.checkAdoption(t, *m, vault, server) })
+	m.requireStatus(0, finalScript)
+	vault.stop()
+	t.Run("AppRoles", func(t *testing.T) { clients.checkWithoutVault(t, server) })
+	t.Run("Policies", func(t *testing.T) { checkBilling(t, clients.billing.logIn(t, server)) })
+	t.Run("Logins", func(t *testing.T) { checkLogins(t, server, ci, kubernetes, apiServer) })
 }
 
 // checkDifferences changes each system in turn, and undoes that.
@@ -131,14 +134,20 @@ func checkDifferences(t *testing.T, m migration, vault *vaultServer) {
 			`WIDER role auth/approle/role/billing, as vault/approle/billing: read: "secret/billing/admin/root-key"`},
 		{"org1/legacy/other", "org1/vault/kubernetes/pods/shop/web-1",
 			`as vault/kubernetes/pods/shop/web-1: read: "legacy/other"`},
+		{"org1/heptad-approle/approle/role/ci/secret-id --permission put", "org1/vault/approle/billing",
+			`as vault/approle/billing: update: "auth/approle/role/ci/secret-id"`},
 		{"org1/legacy/other", "org1", `WIDER group vault/developer: read: "legacy/other"`},
 	} {
 		m.requireStatus(0, "heptad namespace grant "+test.scope+" "+test.grantee)
 		require.Contains(t, m.requireStatus(4, verify), test.expected)
-		m.requireStatus(0, "heptad namespace revoke "+test.scope+" "+test.grantee)
+		m.requireStatus(0, "heptad namespace revoke "+strings.Fields(test.scope)[0]+" "+test.grantee)
 	}
 	putSecret(t, vault.Caller, "secret/app-new/config")
+	m.requireStatus(0, "heptad workload role update ci --group vault/billing; heptad workload role delete limited")
 	output := m.requireStatus(4, verify)
+	require.Contains(t, output, "MISSING role auth/approle/role/ci: Vault's groups\n")
+	require.Contains(t, output, "MISSING role auth/approle/role/limited\n")
+	m.requireStatus(0, "heptad workload role apply approles.toml")
 	require.Contains(t, output, `MISSING "secret/app-new/config"`)
 	require.Contains(t, output, `NARROWER group vault/billing: read: "secret/app-new/config"`)
 	vault.Require(t, 204, "DELETE", "secret/metadata/app-new/config", "")

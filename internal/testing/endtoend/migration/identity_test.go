@@ -37,22 +37,19 @@ func TestIdentityStoreIgnoresCase(t *testing.T) {
 	guest := vault.logInWithClaims(provider, "people", object{"sub": "ann", "groups": []string{"guests"}})
 	guest.Require(t, 403, "GET", "secret/data/closed/key", "")
 
-	vault.write("auth/approle/role/billing", object{
-		"token_policies": "all", "role_id": "Billing", "bind_secret_id": false, "secret_id_bound_cidrs": "127.0.0.1/32",
-	})
+	vault.write("auth/approle/role/billing", object{"token_policies": "all", "role_id": "Billing"})
 	entity := vault.write("identity/entity", object{"name": "billing", "policies": "Restriction"})
 	vault.write("identity/entity-alias", object{
 		"name": "billing", "canonical_id": entity.GetString(t, "data.id"), "mount_accessor": appRoleAccessor,
 	})
-	token := vault.write("auth/approle/login", object{"role_id": "Billing"}).GetString(t, "auth.client_token")
-	vault.WithToken(token).Require(t, 403, "GET", "secret/data/closed/key", "")
+	vault.createSecretID("billing", nil).logIn(t, vault.Caller).Require(t, 403, "GET", "secret/data/closed/key", "")
 
 	m := newMigration(t, vault, nil)
 	output := m.requireStatus(0, translateCommand+" --skip-unsupported")
 	require.Contains(t, output, `role auth/jwt/role/people: unsupported: the policy "restriction" of `)
 	require.Contains(t, output, `also accepts a JWT without the groups_claim "groups"`)
 	require.NotContains(t, m.readFile("rules.toml"), "[[jwt_login]]")
-	require.Contains(t, m.readFile("access.toml"), "scope = 'org1/secret/open/'\ngrantee = 'org1/vault/approle/billing'")
+	require.Equal(t, []string{"org1/secret/open/"}, m.listAppRoleScopes("billing"))
 	require.NotRegexp(t, `scope = 'org1/secret(/closed.*)?'\ngrantee = 'org1/vault/`, m.readFile("access.toml"))
 }
 

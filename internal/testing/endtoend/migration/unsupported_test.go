@@ -27,6 +27,7 @@ func TestUnsupportedConstructsAreNamedAndGiveNoAccess(t *testing.T) {
 		vault.write("auth/approle/role/"+role, object{"token_policies": policies, "role_id": role})
 	}
 	vault.write("auth/approle/role/local", object{"token_policies": "all", "token_bound_cidrs": "127.0.0.1/32"})
+	vault.write("auth/approle/role/bound", object{"bind_secret_id": false, "secret_id_bound_cidrs": "127.0.0.1/32"})
 	entityID := vault.write("identity/entity", object{"name": "linked"}).GetString(t, "data.id")
 	vault.write("identity/entity-alias",
 		object{"name": "linked", "canonical_id": entityID, "mount_accessor": appRoleAccessor})
@@ -43,6 +44,7 @@ func TestUnsupportedConstructsAreNamedAndGiveNoAccess(t *testing.T) {
 		`policy "wrapped", line 2: path "secret/data/closed/*": unsupported: min_wrapping_ttl`,
 		`unsupported for auth/approle: the templates ["identity.entity.name"]`,
 		"role auth/approle/role/local: unsupported: token_bound_cidrs",
+		"role auth/approle/role/bound: unsupported: bind_secret_id=false; secret_id_bound_cidrs",
 		`role auth/jwt/role/people: unsupported: the policy "restriction" of identity group "guests"`,
 	} {
 		require.Contains(t, output, expected)
@@ -53,8 +55,9 @@ func TestUnsupportedConstructsAreNamedAndGiveNoAccess(t *testing.T) {
 	require.Contains(t, m.requireStatus(0, translate+" --skip-unsupported"), `"auth/userpass/", of type userpass`)
 	access := m.readFile("access.toml")
 	for _, role := range []string{"wrapped", "personal", "linked"} {
-		require.Contains(t, access, "scope = 'org1/secret/open/'\ngrantee = 'org1/vault/approle/"+role+"'")
+		require.Equal(t, []string{"org1/secret/open/"}, m.listAppRoleScopes(role), role)
 	}
+	require.NotRegexp(t, "local|bound", m.readFile("approles.toml"))
 	require.NotRegexp(t, `scope = 'org1/secret(/closed.*)?'\ngrantee = 'org1/vault/`, access)
 	require.NotContains(t, m.readFile("rules.toml"), "[[jwt_login]]")
 

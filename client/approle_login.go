@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/crypto/signature"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
+	"github.com/rivenmoor/heptad/internal/protocol/approle"
+)
+
+// AppRoleLogin is the credential of an AppRole. White space around either ID is ignored.
+type AppRoleLogin struct {
+	RoleID string
+	// Mount is that of the role, by default approle.
+	Mount string
+	// GetSecretID is called like LoginConfig.GetJWT. Each login spends one use of a limited secret ID, also those by
+	// which a session replaces its certificate.
+	GetSecretID func() (string, error)
+	// PrivateKey, if not nil, is the key of the first certificate. Attempts with one key and secret ID count as one login
+	// for five minutes, so a caller that sets IsRetryDisabled can repeat a failed one without spending a second use.
+	PrivateKey ed25519.PrivateKey
+}
+
+// AppRoleCredential is the result of a login with a secret ID.
+type AppRoleCredential struct {
+	Credential Credential
+	// RoleName and TokenTTL are as in AppRole, and Metadata is that of the secret ID.
+	RoleName string
+	TokenTTL time.Duration
+	Metadata map[string]string
+}
+
+// ObtainAppRoleCredential is ObtainCredential for a loginConfig with AppRole. A wrong, expired or spent secret ID
+// yields ErrDenied. After an error that does not match ErrRejected, one use may have been spent.
+func (c *Client) ObtainAppRoleCredential(ctx context.Context, loginConfig LoginConfig) (AppRoleCredential, error) {
+	login := loginConfig.AppRole
+	if login == nil || login.GetSecretID == nil {
+		return AppRoleCredential{}, fmt.Errorf("%w: AppRole or its GetSecretID is nil", ErrInvalid)
+	}
+	issuer, company, err := c.getLoginIssuer(loginConfig)
+	if err != nil {
+		return AppRoleCredential{}, err
+	}
+	privateKey := login.PrivateKey
+	if privateKey == nil {
+		privateKey, _ = generateKey()
+	} else if len(privateKey) != ed25519.PrivateKeySize {
+		return AppRoleCredential{}, fmt.Errorf("%w: PrivateKey is truncated", ErrInvalid)
+	}
+	call, err := login.buildCall(signature.NewEd25519Signer(privateKey))
+	if err != nil {
+		return AppRoleCredential{}, newInvalidError(err)
+	}
+	var certified issuerapi.Certified
+	logIn := func() (response *approle.Response, err error) {
+		response, certified, err = issuer.CallAppRole(ctx, call)
+		return response, err
+	}
+	var response *approle.Response
+	if loginConfig.IsRetryDisabled {
+		response, err = logIn()
+		err = convertIssuerError(err)
+	} else {
+		response, err = callIssuer(ctx, issuer, logIn)
+	}
+	if failure, isFailure := errors.AsType[*approle.Failure](err); isFailure {
+		err = appRoleError{failure.Message, failureErrors[failure.Kind]}
+	}
+	if err != nil {
+		return AppRoleCredential{}, fmt.Errorf("log in at the issuer of %s: %w", company, err)
+	}
+	role := getOrZero(response.Role)
+	return AppRoleCredential{
+		Credential: Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()},
+		RoleName:   role.Name, TokenTTL: role.TokenTTL, Metadata: getOrZero(response.SecretID).Metadata,
+	}, nil
+}
+
+// buildCall reads the secret ID. Its errors match no sentinel of this package.
+func (l *AppRoleLogin) buildCall(signer signature.Signer) (*issuerapi.AppRoleCall, error) {
+	secretID, err := l.GetSecretID()
+	if err != nil {
+		return nil, fmt.Errorf("read the secret ID: %s", err.Error())
+	}
+	request := &approle.Request{
+		Action: approle.ActionLogIn, Mount: l.Mount, RoleID: strings.TrimSpace(l.RoleID),
+		SecretID: strings.TrimSpace(secretID),
+	}
+	return &issuerapi.AppRoleCall{Request: request, Signer: signer}, request.Normalize()
+}
+
+// logInAgainWithSecretID reports no rejection for a missing or empty secret ID, as logInAgain does for a JWT.
+func (r *renewer) logInAgainWithSecretID(ctx context.Context, signer signature.Signer) (issuerapi.Certified, error) {
+	call, err := r.appRole.buildCall(signer)
+	if err != nil {
+		return issuerapi.Certified{}, err
+	}
+	_, certified, err := r.session.issuer.CallAppRole(ctx, call)
+	return certified, err
+}
