@@ -10,10 +10,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// escrowWork covers the verification of the costliest chain, and the scan of a company's requests. It is part of the
-// replicated rules.
-const escrowWork = wrappingKeyWork/2 + 256
-
 // escrowStore adapts the state to package escrowtable. writes is nil in a query.
 type escrowStore struct {
 	reader *recordReader
@@ -37,7 +33,6 @@ func (e *executor) executeEscrow(step *wire.EscrowOperation, result *wire.Operat
 	if !e.rules.Has(rules.ProtocolVersion3) || e.operationCount != 1 {
 		return wire.Code_CODE_INVALID
 	}
-	e.writes.workCount += escrowWork
 	execution := escrowtable.Execution{
 		Store: escrowStore{&e.recordReader, e.writes}, Members: e.members, Chains: e.getChainVerifier(),
 		IsRevoked: func(identity *membership.Identity) bool { return e.findRevocation(identity) != 0 },
@@ -45,6 +40,7 @@ func (e *executor) executeEscrow(step *wire.EscrowOperation, result *wire.Operat
 		Sequence: e.head.Sequence, TimeNs: e.head.TimeNs, MaxClockSkewNs: e.parameters.MaxClockSkewNs,
 	}
 	code := execution.Execute(step)
+	e.writes.workCount += execution.GetWork()
 	e.escrowEntries, result.IsUnchanged = execution.AuditEntries, len(execution.AuditEntries) == 0
 	return code
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/escrow"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -353,6 +354,34 @@ func TestE6RestoreKeepsSecretsAndNoRequest(t *testing.T) {
 	body := f.fileRequest(actionRelease)
 	f.approveRequest(body, 0, 1)
 	f.requireReleased(escrowValue, body, 1, 2, 3, 4)
+}
+
+func TestEscrowChargesOperatorsAndRepeatedReports(t *testing.T) {
+	f := newEscrowFixture(t, buildPolicy(2, 0))
+	issuer, header := f.issueKey(6, pki.RoleIssuer, ""), f.readSecret().Header
+	countAccepted := func(signer pkitest.Key, build func(index int) *wire.Operation) (count int) {
+		requests := make([]*operation.Request, 250)
+		for index := range requests {
+			requests[index] = f.signTransaction(signer, build(index))
+		}
+		for _, result := range f.executeBlock(requests...) {
+			if result.Code != wire.Code_CODE_RATE_LIMITED {
+				require.Equal(t, wire.Code_CODE_OK, result.Code)
+				count++
+			}
+		}
+		return count
+	}
+	buildReport := func(isValid bool) *wire.Operation {
+		report := &wire.EscrowOperation_Report{Name: escrowName, HeaderDigest: header.Digest[:], IsValid: isValid}
+		return wrapEscrow(&wire.EscrowOperation{Kind: &wire.EscrowOperation_Report_{Report: report}})
+	}
+	require.Equal(t, 250, countAccepted(issuer, func(int) *wire.Operation { return buildReport(true) }))
+	require.Less(t, countAccepted(issuer, func(index int) *wire.Operation { return buildReport(index%2 == 1) }), 200)
+	require.Less(t, countAccepted(f.Companies[5].Operator, func(int) *wire.Operation {
+		_, step := f.buildRequest(f.Companies[5].Operator, actionRelease)
+		return step
+	}), 150)
 }
 
 func TestEscrowLimitsAndPages(t *testing.T) {

@@ -813,6 +813,7 @@ type EscrowRequest struct {
 	Votes             []*EscrowVote          `protobuf:"bytes,7,rep,name=votes,proto3" json:"votes,omitempty"`
 	Shares            []*EscrowShare         `protobuf:"bytes,8,rep,name=shares,proto3" json:"shares,omitempty"`
 	ChangeNumber      uint64                 `protobuf:"varint,9,opt,name=change_number,json=changeNumber,proto3" json:"change_number,omitempty"`
+	Wraps             [][]byte               `protobuf:"bytes,10,rep,name=wraps,proto3" json:"wraps,omitempty"` // In a release, those of the version, so that an issuer needs no other record.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -908,6 +909,13 @@ func (x *EscrowRequest) GetChangeNumber() uint64 {
 		return x.ChangeNumber
 	}
 	return 0
+}
+
+func (x *EscrowRequest) GetWraps() [][]byte {
+	if x != nil {
+		return x.Wraps
+	}
+	return nil
 }
 
 // EscrowOperation must be the only operation of its transaction.
@@ -1539,7 +1547,7 @@ const file_heptad_v1_escrow_proto_rawDesc = "" +
 	"loggedAtNs\"9\n" +
 	"\vEscrowShare\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\rR\x06holder\x12\x12\n" +
-	"\x04wrap\x18\x02 \x01(\fR\x04wrap\"\xfa\x02\n" +
+	"\x04wrap\x18\x02 \x01(\fR\x04wrap\"\x90\x03\n" +
 	"\rEscrowRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x127\n" +
 	"\tsignature\x18\x02 \x01(\v2\x19.heptad.v1.SignedApprovalR\tsignature\x12\x16\n" +
@@ -1549,7 +1557,9 @@ const file_heptad_v1_escrow_proto_rawDesc = "" +
 	"\x06status\x18\x06 \x01(\x0e2\x17.heptad.v1.EscrowStatusR\x06status\x12+\n" +
 	"\x05votes\x18\a \x03(\v2\x15.heptad.v1.EscrowVoteR\x05votes\x12.\n" +
 	"\x06shares\x18\b \x03(\v2\x16.heptad.v1.EscrowShareR\x06shares\x12#\n" +
-	"\rchange_number\x18\t \x01(\x04R\fchangeNumber\"\xf0\x05\n" +
+	"\rchange_number\x18\t \x01(\x04R\fchangeNumber\x12\x14\n" +
+	"\x05wraps\x18\n" +
+	" \x03(\fR\x05wraps\"\xf0\x05\n" +
 	"\x0fEscrowOperation\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x122\n" +

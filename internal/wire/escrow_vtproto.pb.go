@@ -317,6 +317,15 @@ func (m *EscrowRequest) CloneVT() *EscrowRequest {
 		}
 		r.Shares = tmpContainer
 	}
+	if rhs := m.Wraps; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Wraps = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -947,6 +956,15 @@ func (this *EscrowRequest) EqualVT(that *EscrowRequest) bool {
 	}
 	if this.ChangeNumber != that.ChangeNumber {
 		return false
+	}
+	if len(this.Wraps) != len(that.Wraps) {
+		return false
+	}
+	for i, vx := range this.Wraps {
+		vy := that.Wraps[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1970,6 +1988,15 @@ func (m *EscrowRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Wraps) > 0 {
+		for iNdEx := len(m.Wraps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Wraps[iNdEx])
+			copy(dAtA[i:], m.Wraps[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Wraps[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.ChangeNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeNumber))
 		i--
@@ -2871,6 +2898,12 @@ func (m *EscrowRequest) SizeVT() (n int) {
 	}
 	if m.ChangeNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeNumber))
+	}
+	if len(m.Wraps) > 0 {
+		for _, b := range m.Wraps {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5064,6 +5097,38 @@ func (m *EscrowRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wraps", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Wraps = append(m.Wraps, make([]byte, postIndex-iNdEx))
+			copy(m.Wraps[len(m.Wraps)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8168,6 +8233,37 @@ func (m *EscrowRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wraps", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Wraps = append(m.Wraps, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

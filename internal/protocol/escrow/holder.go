@@ -32,7 +32,7 @@ const (
 var errNotDue = errors.New("the delay has not ended")
 
 // Holder is an issuer's part in escrow: it reports whether its shares are valid, asks for the decision when a delay
-// ends, and releases its shares. Its driver alternates between reading pages into Catalog and sending the result of
+// ends, and releases its shares. Its driver alternates between reading one page into Catalog and sending the result of
 // ListWrites.
 type Holder struct {
 	Catalog
@@ -140,7 +140,7 @@ func (h *Holder) buildReport(secret Secret) *wire.EscrowOperation {
 	if holder < 0 {
 		return nil
 	}
-	_, isValid := h.openStoredShare(secret, holder)
+	_, isValid := h.openStoredShare(secret.Header, secret.Record.Wraps, holder)
 	if secret.Record.Reports[holder] == ConvertToReport(isValid) {
 		return nil
 	}
@@ -157,9 +157,11 @@ func ConvertToReport(isValid bool) wire.EscrowReport {
 	return wire.EscrowReport_ESCROW_REPORT_INVALID
 }
 
-func (h *Holder) openStoredShare(secret Secret, holder int) (share, bool) {
-	info := buildWrapInfo(storedWrapDomain, secret.Header.Digest, holder)
-	return secret.Header.openShare(h.Keys, holder, info, secret.Record.Wraps[holder])
+func (h *Holder) openStoredShare(header Header, wraps [][]byte, holder int) (share, bool) {
+	if holder >= len(wraps) {
+		return share{}, false
+	}
+	return header.openShare(h.Keys, holder, buildWrapInfo(storedWrapDomain, header.Digest, holder), wraps[holder])
 }
 
 // buildRequestWrite returns nil if request needs nothing of this company at now.
@@ -209,11 +211,7 @@ func (h *Holder) releaseShare(request Request, holder int, members *membership.M
 	case dueNs > now.UnixNano():
 		return nil, errNotDue
 	}
-	secret := h.secrets[body.Name]
-	if secret.Header.Digest != request.Header.Digest {
-		return nil, errors.New("the request is for another version")
-	}
-	opened, isValid := h.openStoredShare(secret, holder)
+	opened, isValid := h.openStoredShare(request.Header, request.Record.Wraps, holder)
 	if !isValid {
 		return nil, errors.New("no wrapping key of this issuer opens a valid share")
 	}

@@ -57,6 +57,7 @@ func (r *release) buildRequest(requester pkitest.Key) {
 	r.request, _, err = BuildRequest(rand.Reader, r.secret, r.terms, requester.Credential)
 	require.NoError(r, err)
 	record := r.request.Record
+	record.Wraps = r.version.Wraps
 	record.Status, record.CreatedAtNs = wire.EscrowStatus_ESCROW_STATUS_DECIDED, r.Time.UnixNano()
 	for _, company := range r.Companies[:4] {
 		record.Votes = append(record.Votes, r.buildVote(company.Name, company.Operator))
@@ -131,7 +132,8 @@ func TestE4HolderTrustsNoForgedDecision(t *testing.T) {
 			r.terms.PublicKey = make([]byte, 32)
 			r.buildRequest(r.Companies[0].Operator)
 		},
-		"another version": func(r *release, _ []*wire.EscrowVote) { r.secret = r.newRelease().secret },
+		"another version": func(r *release, _ []*wire.EscrowVote) { r.request.Record.Wraps = r.encryptValue().Wraps },
+		"no wraps":        func(r *release, _ []*wire.EscrowVote) { r.request.Record.Wraps = nil },
 		"a weaker policy": func(r *release, _ []*wire.EscrowVote) {
 			r.secret.Header.Policy.ApprovalCount = 3
 			r.secret.Record.Header = wire.Encode(r.secret.Header.EscrowHeader)
@@ -151,6 +153,16 @@ func TestE4HolderTrustsNoForgedDecision(t *testing.T) {
 		forge(r, r.request.Record.Votes)
 		require.Nil(t, r.findShare(6), name)
 	}
+}
+
+// Byzantine companies can keep an issuer from ever reaching the last page, and keep a secret's record there.
+func TestE4ReleaseNeedsOnlyItsOwnRecord(t *testing.T) {
+	r := newFixture(t, 7).newRelease()
+	holder := r.newHolder(6)
+	require.NoError(t, holder.ApplyPage(&wire.EscrowResult{Requests: r.buildPage().Requests, HasMore: true}))
+	writes, err := holder.ListWrites(r.members, r.now)
+	require.NoError(t, err)
+	require.NotEmpty(t, writes[0].GetShare())
 }
 
 func TestE4ApprovalOutlastsItsCertificate(t *testing.T) {

@@ -20,8 +20,11 @@ const (
 	storedWrapDomain   wire.Domain = "escrow-stored-share"
 	releasedWrapDomain wire.Domain = "escrow-released-share"
 
-	// maxHeaderBytes holds the longest name, and 64 holders that the policy names twice.
-	maxHeaderBytes = 24 << 10
+	// Beside its name, a header has at most maxFixedBytes, and maxHolderBytes for each holder, which the policy can name
+	// twice. Every issuer reads each header, so none may be padded.
+	maxFixedBytes  = 128
+	maxHolderBytes = 3*66 + 2*34 + 4
+	maxHeaderBytes = wire.MaxKeyBytes + maxFixedBytes + wire.MaxMemberCount*maxHolderBytes
 )
 
 var (
@@ -56,6 +59,9 @@ func DecodeHeader(encoded []byte) (Header, error) {
 	holderCount := uint32(len(header.Holders))
 	if header.Threshold == 0 || header.Threshold > holderCount || holderCount > wire.MaxMemberCount {
 		return Header{}, fmt.Errorf("%w: threshold=%d holder_count=%d", ErrInvalid, header.Threshold, holderCount)
+	}
+	if len(encoded) > len(header.Name)+maxFixedBytes+len(header.Holders)*maxHolderBytes {
+		return Header{}, fmt.Errorf("%w: the header has %d bytes for %d holders", ErrInvalid, len(encoded), holderCount)
 	}
 	if delay := time.Duration(header.Policy.GetDelayNs()); header.Policy == nil || delay < 0 || delay > MaxDelay {
 		return Header{}, fmt.Errorf("%w: the policy is missing, or its delay is out of range", ErrInvalid)

@@ -3,8 +3,10 @@ package escrow
 import (
 	"crypto/rand"
 	"maps"
+	"math"
 	"math/bits"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -172,6 +174,27 @@ func TestE2DataKeyUnwrapRefusesShare(t *testing.T) {
 			_, err := f.Companies[0].IssuerWrappingKey.UnwrapDataKey(id, recipient, version.Wraps[0], commitment[:])
 			require.ErrorContains(t, err, "authentication failed")
 		}
+	}
+}
+
+func TestLongestHeaderDecodesAndPaddedOneDoesNot(t *testing.T) {
+	for _, holderCount := range []int{wire.MinMemberCount, wire.MaxMemberCount} {
+		company, digest := strings.Repeat("c", 63), make([]byte, 32)
+		companies := slices.Repeat([]string{company}, holderCount)
+		holder := &wire.EscrowHolder{Company: company, PublicKey: digest, Commitment: digest}
+		header := &wire.EscrowHeader{
+			OriginClusterId: digest, CiphertextDigest: digest, Version: math.MaxUint64, Threshold: uint32(holderCount),
+			Name:    "a/b/" + strings.Repeat("n", wire.MaxKeyBytes-4),
+			Holders: slices.Repeat([]*wire.EscrowHolder{holder}, holderCount),
+			Policy: &wire.EscrowPolicy{
+				ApprovalCount: 64, DelayNs: int64(MaxDelay), Approvers: companies, Requesters: companies,
+			},
+		}
+		_, err := DecodeHeader(wire.Encode(header))
+		require.NoError(t, err)
+		holder.Commitment = make([]byte, 64)
+		_, err = DecodeHeader(wire.Encode(header))
+		require.ErrorIs(t, err, ErrInvalid)
 	}
 }
 

@@ -15,12 +15,14 @@ func (s *service) runEscrow(ctx context.Context) {
 	holder := &escrow.Holder{Company: s.settings.Company, ClusterID: s.clusterID, Keys: s.wrappingKeys}
 	for {
 		// The read fails in an outage, and under an earlier protocol version. The wrapping key's check logs outages.
-		hasWritten := s.readEscrowChanges(ctx, &holder.Catalog) == nil && s.sendEscrowWrites(ctx, holder)
+		hasMore, err := s.readEscrowPage(ctx, &holder.Catalog)
+		// Writes follow each page, because other companies' changes can keep the issuer from reaching the last one.
+		hasWritten := err == nil && s.sendEscrowWrites(ctx, holder)
 		summary := holder.Summarize(s.getLatestMembers(), time.Now())
-		s.escrowSummary.Store(&summary)
-		if hasWritten { // A decision is followed by the share at once.
+		if hasWritten || hasMore { // A decision is followed by the share at once.
 			summary.PollInterval = 0
 		}
+		s.escrowSummary.Store(&summary)
 		select {
 		case <-time.After(summary.PollInterval):
 		case <-ctx.Done():
@@ -36,22 +38,19 @@ func (s *service) getEscrowSummary() escrow.Summary {
 	return escrow.Summary{}
 }
 
-// readEscrowChanges brings catalog up to date by verified reads.
-func (s *service) readEscrowChanges(ctx context.Context, catalog *escrow.Catalog) error {
+// readEscrowPage adds the result of one verified read to catalog.
+func (s *service) readEscrowPage(ctx context.Context, catalog *escrow.Catalog) (hasMore bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, clusterTimeout)
 	defer cancel()
-	for {
-		result, err := s.readCluster(ctx, catalog.BuildQuery())
-		if err != nil {
-			return err
-		}
-		if result.GetCode() != wire.Code_CODE_OK {
-			return fmt.Errorf("the cluster answered %s", result.GetCode())
-		}
-		if err := catalog.ApplyPage(result.Escrow); err != nil || !result.Escrow.GetHasMore() {
-			return err
-		}
+	result, err := s.readCluster(ctx, catalog.BuildQuery())
+	if err != nil {
+		return false, err
 	}
+	if result.GetCode() != wire.Code_CODE_OK {
+		return false, fmt.Errorf("the cluster answered %s", result.GetCode())
+	}
+	err = catalog.ApplyPage(result.Escrow)
+	return err == nil && result.Escrow.GetHasMore(), err
 }
 
 // sendEscrowWrites reports whether any write was due. The holder repeats those that have failed.

@@ -13,6 +13,16 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// These constants are part of the replicated rules. Every issuer reads each changed record, so the charge for its bytes
+// keeps a company's changes to about 1 MB/s under the default quota.
+const (
+	// baseWork covers the verification of the costliest chain, and the scan of a company's requests.
+	baseWork            = 1256
+	changedBytesPerWork = 4
+	// maxChangeWork keeps other companies' large votes from pushing an operation above a transaction's limit.
+	maxChangeWork = 16_000
+)
+
 // Execution is the environment of one operation.
 type Execution struct {
 	Store               Store
@@ -28,6 +38,18 @@ type Execution struct {
 
 	// AuditEntries describes the operation's effects, for every company. It is empty if nothing has changed.
 	AuditEntries []*wire.AuditEntry
+
+	changedBytes     int
+	isRepeatedReport bool
+}
+
+// GetWork returns the work of Execute beyond its records. An issuer's decision, share and first report have none,
+// because another company's request causes them, and must not use up this company's quota.
+func (e *Execution) GetWork() int64 {
+	if e.Signer.Role != pki.RoleOperator && !e.isRepeatedReport {
+		return 0
+	}
+	return baseWork + int64(min(e.changedBytes/changedBytesPerWork, maxChangeWork))
 }
 
 // Execute applies step. With any code but CODE_OK, the caller rolls the writes back.
@@ -135,6 +157,7 @@ func (e *Execution) saveReport(report *wire.EscrowOperation_Report) wire.Code {
 		return wire.Code_CODE_DENIED
 	}
 	if converted := escrow.ConvertToReport(report.IsValid); secret.Record.Reports[holder] != converted {
+		e.isRepeatedReport = secret.Record.Reports[holder] != wire.EscrowReport_ESCROW_REPORT_NONE
 		secret.Record.Reports[holder] = converted
 		e.saveSecret(report.Name, secret.Record)
 		e.addAuditEntry("report", secret.Header, "is_valid=%t", report.IsValid)

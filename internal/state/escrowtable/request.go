@@ -46,6 +46,9 @@ func (e *Execution) createRequest(submission *wire.EscrowOperation_Submission) w
 	if err != nil {
 		return wire.Code_CODE_INVALID
 	}
+	if request.IsRelease() {
+		record.Wraps = secret.Record.Wraps
+	}
 	newPolicy := ""
 	if version := submission.Replacement; version != nil {
 		known := &wire.EscrowVersion{Header: version.Header, Wraps: version.Wraps, Ciphertext: version.Ciphertext}

@@ -132,6 +132,7 @@ func (e *Execution) saveSecret(name string, record *wire.EscrowSecret) {
 	key := buildKey(SecretPrefix, kindRecord, name)
 	record.ChangeNumber = e.recordChange(key, record.ChangeNumber)
 	e.Store.SetValue(key, wire.Encode(record))
+	e.changedBytes += record.SizeVT()
 }
 
 func (e *Execution) saveRequest(request storedRequest) {
@@ -139,6 +140,7 @@ func (e *Execution) saveRequest(request storedRequest) {
 	key := buildRequestKey(kindRecord, id)
 	request.Record.ChangeNumber = e.recordChange(key, request.Record.ChangeNumber)
 	e.Store.SetValue(key, wire.Encode(request.stored))
+	e.changedBytes += request.Record.SizeVT()
 	if !request.IsPending() {
 		e.Store.DeleteKey(buildRequestKey(kindCiphertext, id))
 	}
