@@ -40,6 +40,7 @@ type detector struct {
 var mutations = slices.Concat(
 	responderMutations,
 	protocolMutations, requestPathMutations, authenticationMutations, grantMutations, watchMutations,
+	escrowMutations,
 )
 
 var protocolMutations = []mutation{
