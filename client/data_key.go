@@ -51,12 +51,12 @@ type wrapName struct {
 type dataKeyCache struct {
 	mutex   sync.RWMutex
 	keys    map[issuerapi.DataKeyName]cachedKey
-	fetches map[issuerapi.DataKeyName]chan struct{}
+	fetches map[issuerapi.DataKeyName]*fetch
 	// heldKeys has the scopes that have had a key or a prefetch. With hasInnerScopes, not all are namespaces. A version
 	// stays in it after its eviction from keys.
 	heldKeys       map[string]exchange.HeldKeys
 	hasInnerScopes atomic.Bool
-	prefetches     map[string]*prefetch
+	prefetches     map[string]*fetch
 	// falseReportTime is when a gateway's report of a missing key has last led to no key (D1).
 	falseReportTime time.Time
 	// writeVersions holds, by namespace, the highest version under which a session may encrypt.
@@ -70,8 +70,8 @@ type dataKeyCache struct {
 
 func newDataKeyCache() *dataKeyCache {
 	return &dataKeyCache{
-		keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]chan struct{}{},
-		heldKeys: map[string]exchange.HeldKeys{}, prefetches: map[string]*prefetch{},
+		keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]*fetch{},
+		heldKeys: map[string]exchange.HeldKeys{}, prefetches: map[string]*fetch{},
 		writeVersions: map[string]uint64{}, hints: map[string]keyHint{}, hintFailureTimes: map[int]time.Time{},
 		missingWrapTimes: map[wrapName]time.Time{},
 	}
@@ -132,22 +132,29 @@ func evictIfFull[Key comparable, Value any](entries map[Key]Value) {
 	}
 }
 
+// fetch is a call to an issuer or an install of a data key, in progress.
+type fetch struct {
+	// session is set if the fetch runs in the background for a request of that session.
+	session *Session
+	done    chan struct{}
+}
+
 // startFetch registers the caller as the one that asks the issuer for name or installs it, and returns nil. If
-// another has registered, it returns a channel that endFetch closes.
-func (c *dataKeyCache) startFetch(name issuerapi.DataKeyName) <-chan struct{} {
+// another has registered, it returns that fetch, which endFetch ends. backgroundSession is fetch.session.
+func (c *dataKeyCache) startFetch(name issuerapi.DataKeyName, backgroundSession *Session) *fetch {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if done, isFetching := c.fetches[name]; isFetching {
-		return done
+	if running := c.fetches[name]; running != nil {
+		return running
 	}
-	c.fetches[name] = make(chan struct{})
+	c.fetches[name] = &fetch{session: backgroundSession, done: make(chan struct{})}
 	return nil
 }
 
 func (c *dataKeyCache) endFetch(name issuerapi.DataKeyName) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	close(c.fetches[name])
+	close(c.fetches[name].done)
 	delete(c.fetches, name)
 }
 
@@ -156,6 +163,21 @@ func waitForFetch(ctx context.Context, done <-chan struct{}) {
 	case <-done:
 	case <-time.After(sharedFetchTimeout):
 	case <-ctx.Done():
+	}
+}
+
+// waitForEnd waits for all of a background fetch of session, since a second call would only load a slow issuer.
+// It waits briefly for any other.
+func (f *fetch) waitForEnd(ctx context.Context, session *Session) error {
+	if f.session != session {
+		waitForFetch(ctx, f.done)
+		return nil
+	}
+	select {
+	case <-f.done:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w: %w", ErrDataKey, connpool.DescribeContextEnd(ctx), issuerapi.ErrUnavailable)
 	}
 }
 
@@ -179,10 +201,10 @@ func (s *Session) fetchDataKey(
 	if err := cache.waitForPrefetch(ctx, name.Namespace, s); err != nil {
 		return envelope.DataKey{}, err
 	}
-	if done := cache.startFetch(name); done == nil {
+	if running := cache.startFetch(name, nil); running == nil {
 		defer cache.endFetch(name)
-	} else {
-		waitForFetch(ctx, done)
+	} else if err := running.waitForEnd(ctx, s); err != nil {
+		return envelope.DataKey{}, err
 	}
 	for {
 		keys, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{name})

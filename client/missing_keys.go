@@ -38,7 +38,8 @@ func (f keyFetcher) StartFetch(key string, scopeLength uint32, version uint64) {
 	}
 	name := issuerapi.DataKeyName{Namespace: scope, Version: version}
 	f.startEarlyFetch(name, func(err error) {
-		if !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, ErrClosed) {
+		isOutage := errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrRateLimited)
+		if !isOutage && !errors.Is(err, ErrClosed) {
 			cache.mutex.Lock()
 			defer cache.mutex.Unlock()
 			cache.falseReportTime = time.Now()
@@ -49,7 +50,7 @@ func (f keyFetcher) StartFetch(key string, scopeLength uint32, version uint64) {
 // startEarlyFetch returns at once. A request that needs the key waits for this fetch, and repeats it after a failure.
 func (s *Session) startEarlyFetch(name issuerapi.DataKeyName, onFailure func(error)) {
 	cache := s.client.dataKeys
-	if cache.startFetch(name) != nil {
+	if cache.startFetch(name, s) != nil {
 		return
 	}
 	go func() {

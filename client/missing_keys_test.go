@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -119,4 +120,19 @@ func TestD1RevokedWorkloadObtainsNoReportedKey(t *testing.T) {
 		time.Millisecond,
 	) // The fetch has ended.
 	require.False(t, revoked.HasDataKey("org1/default", 2))
+}
+
+func TestD1ReadWaitsForItsSlowFetchInsteadOfRepeatingIt(t *testing.T) {
+	skipWithoutExchange(t)
+	c := startCluster(t)
+	owner, reader := c.openOperator(0), c.openOperator(0)
+	c.requirePut(owner, "earlier")
+	require.NoError(t, reader.Prefetch(c.ctx, "org1/default"))
+	c.putUnderNewDataKey(owner, testKey)
+	defer reader.HoldEarlyFetch("org1/default", 2)()
+	ctx, cancel := context.WithTimeout(c.ctx, time.Second) // A wait for another session's fetch ends after 250 ms.
+	defer cancel()
+	_, err := reader.Get(ctx, testKey)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.False(t, reader.HasDataKey("org1/default", 2))
 }

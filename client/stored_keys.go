@@ -2,12 +2,10 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"path"
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
@@ -23,12 +21,6 @@ const (
 	// After a failure, a session starts no prefetch for prefetchBackoff, so its denied reads do not load the issuer.
 	prefetchBackoff = time.Minute
 )
-
-// prefetch is one in progress.
-type prefetch struct {
-	session *Session
-	done    chan struct{}
-}
 
 // prefetchDataKeys precedes a request for key, and returns at once with the result of findKnownScope.
 func (s *Session) prefetchDataKeys(ctx context.Context, key, namespace string) (scope string) {
@@ -116,7 +108,7 @@ func (c *dataKeyCache) startPrefetch(namespace string, session *Session) bool {
 		return false
 	}
 	c.markNamespace(namespace)
-	c.prefetches[namespace] = &prefetch{session: session, done: make(chan struct{})}
+	c.prefetches[namespace] = &fetch{session: session, done: make(chan struct{})}
 	return true
 }
 
@@ -152,22 +144,14 @@ func (c *dataKeyCache) markNamespace(namespace string) {
 	}
 }
 
-// waitForPrefetch waits for the end of the session's own prefetch, since a second call would only load a slow issuer further.
+// waitForPrefetch waits for the first fetch in the namespace of scope, if that is in progress.
 func (c *dataKeyCache) waitForPrefetch(ctx context.Context, scope string, session *Session) error {
 	name, _ := operation.ParseScope(scope)
 	c.mutex.RLock()
 	running := c.prefetches[name.Namespace]
 	c.mutex.RUnlock()
-	switch {
-	case running == nil:
-	case running.session != session:
-		waitForFetch(ctx, running.done)
-	default:
-		select {
-		case <-running.done:
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w: %w", ErrDataKey, connpool.DescribeContextEnd(ctx), issuerapi.ErrUnavailable)
-		}
+	if running == nil {
+		return nil
 	}
-	return nil
+	return running.waitForEnd(ctx, session)
 }

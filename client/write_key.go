@@ -67,10 +67,10 @@ func (s *Session) prepareWriteKey(ctx context.Context, checked writeKey, initial
 	// One check suffices and only one install can succeed, so the host's other writes wait for the first. One that
 	// others wait for never waits.
 	next := issuerapi.DataKeyName{Namespace: namespace, Version: status.GetVersion() + 1}
-	if done := s.client.dataKeys.startFetch(next); done == nil {
+	if running := s.client.dataKeys.startFetch(next, nil); running == nil {
 		attempt.awaitedKeys = append(attempt.awaitedKeys, next)
 	} else if len(attempt.awaitedKeys) == 0 {
-		waitForFetch(ctx, done)
+		waitForFetch(ctx, running.done)
 		if key, isFound := s.findWriteKey(namespace, status, initial); isFound {
 			return key, nil
 		}

@@ -62,3 +62,5 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [1922-the-flag-of-an-unblock-outlasted-its-wraps](1922-the-flag-of-an-unblock-outlasted-its-wraps.md) | The flag of an unblock outlasted its wraps |
 | [1923-a-gap-in-a-scope-that-was-created-again](1923-a-gap-in-a-scope-that-was-created-again.md) | `access diff` reported a gap in a scope that was created again |
 | [2042-a-repeated-first-grant-withheld-changed-keys](2042-a-repeated-first-grant-withheld-changed-keys.md) | A repeated first grant withheld changed keys after an invalidation |
+| [2660-what-a-revocation-costs](2660-what-a-revocation-costs.md) | What a revocation, a cold host and a login cost |
+| [2661-a-fetch-beside-the-read](2661-a-fetch-beside-the-read.md) | A fetch beside the read |

@@ -2,6 +2,7 @@ package assembler
 
 import (
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -12,6 +13,16 @@ func (r *request) recordHeldKeys(packed []byte) {
 			r.tally.reads[index].asksForMissingKey, r.tally.reads[index].heldKeys = true, held
 		}
 	}
+}
+
+// selectFirstSource returns a member among candidates, or -1. A key check takes the nearest, because a write has no
+// time for a late report and most such results are small.
+func (r *request) selectFirstSource(candidates quorum.MemberSet) int {
+	isKeyCheck := r.class == wire.RequestClass_REQUEST_CLASS_WRITE && r.kind == readRequest
+	if isKeyCheck && r.tally.reads[0].asksForMissingKey {
+		return r.gateway.getRanking().findNearest(candidates)
+	}
+	return r.gateway.selectSource(candidates)
 }
 
 // reportMissingKey takes a result that has no quorum yet. If it needs a data key that the host lacks, the host is told

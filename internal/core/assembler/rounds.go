@@ -55,7 +55,8 @@ func (r *request) start() {
 	}
 	if r.kind != callRequest {
 		r.digest = exchange.ComputeRequestDigest(r.content)
-		if r.source = g.selectSource(reachable &^ r.avoided); r.source >= 0 {
+		r.source = r.selectFirstSource(reachable &^ r.avoided)
+		if r.source >= 0 {
 			r.sources.Add(r.source)
 		}
 	}

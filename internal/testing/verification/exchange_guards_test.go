@@ -18,6 +18,10 @@ var exchangeGuards = []guard{
 			"\nif isMutated { h.requestCounts = [2]uint64{} }"),
 	},
 	{
+		"d1_reports_unbounded", "TestD1GatewayCausesAtMostOneFetchPerOpenRead", anyAssertion,
+		skipStatement(hostPackage+"/missing_key.go", "o.read.keyFetcher = nil"),
+	},
+	{
 		"q1_tag_is_another_function", "TestTagIsKeyedBLAKE3", anyAssertion,
 		insertBefore(exchangePackage+"/key.go", "output := guts.CompressNode(node)", "if isMutated { node.Counter++ }\n"),
 	},
