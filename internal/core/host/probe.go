@@ -30,8 +30,8 @@ type probeTally struct {
 	// statements is indexed by member, and set for answered.
 	statements []probeStatement
 	answered   quorum.MemberSet
-	// stale have stated a head below the request's minimum sequence, which no correct member does (R5).
-	stale quorum.MemberSet
+	// disproved have stated a result that is false in every state as of which they may answer.
+	disproved quorum.MemberSet
 	// confirmed is set once probe.Epoch is.
 	confirmed probeStatement
 }
@@ -53,11 +53,23 @@ func newProbeStatement(epoch *membership.Epoch, decision *wire.Decision) probeSt
 	return probeStatement{epoch.Digest, exchange.ComputeResultDigest(decision.Result), decision.LastChange}
 }
 
+// isPossibleHead reports whether a correct member can give this result: a head from minSequence on (R5), or the refusal
+// of a revoked reader.
+func isPossibleHead(encoded []byte, minSequence uint64) bool {
+	result, err := wire.DecodeQueryResult(encoded)
+	if err != nil {
+		return false
+	}
+	if result.Head == nil {
+		return result.Code == wire.Code_CODE_NOT_ADMITTED
+	}
+	return result.Head.Sequence >= minSequence
+}
+
 // recordStatement takes the members whose tags count.
 func (t *probeTally) recordStatement(members quorum.MemberSet, epoch *membership.Epoch, decision *wire.Decision) {
-	result, err := wire.DecodeQueryResult(decision.Result)
-	if err == nil && result.GetHead() != nil && result.GetHead().Sequence < t.probe.Message.ThroughSequence {
-		t.stale |= members &^ t.answered
+	if !isPossibleHead(decision.Result, t.probe.Message.ThroughSequence) {
+		t.disproved |= members &^ t.answered
 	}
 	for member := range (members &^ t.answered).All() {
 		t.statements[member] = newProbeStatement(epoch, decision)
@@ -101,7 +113,7 @@ func (h *Host) advanceProbe(b *batch) bool {
 	return true
 }
 
-// compareProbeStatements counts the members that state a stale head, or another result than the quorum for its block.
+// compareProbeStatements counts the members that are disproved, or state another result than the quorum for its block.
 func (h *Host) compareProbeStatements(tally *probeTally) {
 	tally.probe.Answered, h.probedSequence = tally.answered, tally.confirmed.lastChange
 	for member := range tally.answered.All() {
@@ -109,12 +121,12 @@ func (h *Host) compareProbeStatements(tally *probeTally) {
 		if statement != tally.confirmed {
 			h.statistics.OutvotedReadReplyCount++
 		}
-		isStale := tally.stale.Has(member)
-		if statement.lastChange != tally.confirmed.lastChange && !isStale {
+		isDisproved := tally.disproved.Has(member)
+		if statement.lastChange != tally.confirmed.lastChange && !isDisproved {
 			continue
 		}
 		tally.probe.Compared.Add(member)
-		if isStale || statement.epochDigest == tally.confirmed.epochDigest && statement != tally.confirmed {
+		if isDisproved || (statement.epochDigest == tally.confirmed.epochDigest && statement != tally.confirmed) {
 			h.channels.members[member].counters.OutvotedCount++
 		}
 	}

@@ -366,6 +366,34 @@ func TestProbeComparesEveryMember(t *testing.T) {
 	}
 }
 
+// A member that names another block is compared with no quorum, so only its result can show that it is false.
+func TestProbeCountsResultThatNoStateHas(t *testing.T) {
+	f := newFixture(t, siteRoundTrips)
+	for member, code := range map[int]wire.Code{5: wire.Code_CODE_NOT_ADMITTED, 6: wire.Code_CODE_NOT_FOUND} {
+		replaceResult := replicatest.EditResults(func(_ *wire.Read, result *wire.QueryResult) bool {
+			result.Reset()
+			result.Code = code
+			return true
+		})
+		f.SetScript(func(request *wire.ClientMessage, reply *wire.ReplicaMessage) *wire.ReplicaMessage {
+			for _, answer := range replaceResult(request, reply).GetReadReply().GetAnswers() {
+				statement := answer.GetStatement(0)
+				*statement = wire.NewStatement(statement.GetLastChange()+1, new(statement.GetResultDigest())[:])
+			}
+			return reply
+		}, member)
+	}
+	o, probe := &operation{}, &host.Probe{}
+	probe.Owner = o
+	f.host.StartProbe(f.now, f.session, probe)
+	f.applyEffects()
+	f.requireSuccess(o)
+	require.EqualValues(t, 0b1111111, probe.Answered)
+	for member, counters := range f.host.GetMemberCounters() {
+		require.Equal(t, member == 6, counters.OutvotedCount == 1, "member %d", member)
+	}
+}
+
 func TestChannelsWithoutASessionGetOneExpiredProofPerRequest(t *testing.T) {
 	f := newColdFixture(t, localRoundTrips)
 	var gets []*operation
