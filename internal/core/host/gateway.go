@@ -24,6 +24,9 @@ const (
 	// failed if it has not within standbyDialTimeout.
 	parallelDialDelay  = 300 * time.Millisecond
 	standbyDialTimeout = time.Second
+	// A current gateway that has not answered a probe within lostConnectionDelay is closed even without a standby. A
+	// firewall may have forgotten the connection, and the gateway may be the only one that the host can reach (P4).
+	lostConnectionDelay = 4 * time.Second
 	// A gateway is avoided for minFailurePenalty after its connection has ended, or minLoserPenalty after the host has
 	// ended it. That doubles up to maxPenaltyFactor times as long, until the gateway has not failed for that time.
 	minFailurePenalty = time.Second
@@ -275,6 +278,10 @@ func (h *Host) probeConnection(connection *Connection) (isSilent bool) {
 	return h.isDue(connection.probeTime.Add(standbyDialTimeout))
 }
 
+func (h *Host) isConnectionLost(connection *Connection) bool {
+	return h.probeConnection(connection) && h.isDue(connection.probeTime.Add(lostConnectionDelay))
+}
+
 func (h *Host) hasWithheldHints() bool {
 	return (h.gateways.current.withheldMembers & h.voters).GetCount() > h.members.GetFaultCount()
 }
@@ -284,6 +291,9 @@ func (h *Host) maintainGateways() {
 	g := &h.gateways
 	if g.startTime.IsZero() {
 		g.startTime, g.freeDialCount = h.now, initialDialCount
+	}
+	if g.isStandbyNeeded && g.current.isConnected() && h.isConnectionLost(g.current) {
+		h.abandonConnection(g.current, errSilent, minFailurePenalty)
 	}
 	if g.current == nil {
 		g.current = h.dialGateway(h.selectGateway(), failoverPriority)

@@ -99,6 +99,7 @@ func (h *Host) sendRequest(b *batch, r *request, connection *Connection) {
 	e := acquireEncoder()
 	defer e.release()
 	isRepeated := b.isRepetition || b.original.number != 0 && !b.race.isSample
+	followsPrelude := r.isPrelude && !b.isRepetition
 	*r = request{connection: connection, members: h.selectMembers(b), epoch: h.epoch, sendTime: h.now, slots: r.slots[:0]}
 	e.content.Class, e.content.IsDelayed, e.content.AsksForLoad = laneLimits[b.lane.kind].class, b.isDelayed, r == &b.spare
 	e.request.QuorumSize, e.request.AsksForAllResults = uint32(h.members.GetQuorumSize()), b.probe != nil
@@ -109,7 +110,7 @@ func (h *Host) sendRequest(b *batch, r *request, connection *Connection) {
 	}
 	switch {
 	case b.attempt != nil:
-		h.encodeWrite(e, b, isRepeated)
+		h.encodeWrite(e, b, isRepeated && !followsPrelude)
 	case b.control != nil:
 		h.encodeCalls(e, b, r)
 	default:

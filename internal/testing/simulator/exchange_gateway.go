@@ -41,7 +41,7 @@ func (e *exchangeGateway) runTurn() {
 }
 
 // adoptLink takes the gateway's end of a new link.
-func (e *exchangeGateway) adoptLink(link *socket, member int) {
+func (e *exchangeGateway) adoptLink(link *packetSocket, member int) {
 	s, handleClose := e.process.simulation, link.handleClose
 	link.handleMessage = func(message []byte) {
 		if e.HandleLinkMessage(s.GetTime(), member, message) != nil {
@@ -54,7 +54,11 @@ func (e *exchangeGateway) adoptLink(link *socket, member int) {
 		e.SetLink(s.GetTime(), member, nil)
 		e.requestTurn()
 	}
-	e.SetLink(s.GetTime(), member, &itemSocket{socket: link})
+	sink := &itemSocket{socket: link.socket}
+	if link.shaper != nil {
+		sink.limited = link
+	}
+	e.SetLink(s.GetTime(), member, sink)
 	e.requestTurn()
 }
 

@@ -194,7 +194,7 @@ func (g *gatewayProcess) openLink(target *process) {
 	if g.exchange != nil {
 		link.handleClose = forgetLink
 		target.exchange.acceptLink(accepted, g.replica.member)
-		g.exchange.adoptLink(dialed, target.member)
+		g.exchange.adoptLink(link, target.member)
 		return
 	}
 	link.receivePackets(func(packet channel.Packet) error {

@@ -65,6 +65,18 @@ type itemSocket struct {
 	filter func(message []byte) []byte
 	// flush, if not nil, replaces socket.Flush.
 	flush func()
+	// limited, if not nil, is the same socket behind a limit on its bandwidth.
+	limited *packetSocket
+}
+
+// GetQueuedBytes returns what waits for the limit on the bandwidth.
+func (k *itemSocket) GetQueuedBytes() (byteCount int) {
+	if k.limited != nil {
+		for _, message := range k.limited.shaped {
+			byteCount += len(message)
+		}
+	}
+	return byteCount
 }
 
 func (k *itemSocket) Send(message []byte) {
@@ -78,6 +90,11 @@ func (k *itemSocket) SendBulk(message []byte) { k.Send(message) }
 
 func (k *itemSocket) sendUnfiltered(message []byte) {
 	if len(message) == 0 || k.isClosed {
+		return
+	}
+	if k.limited != nil {
+		k.limited.batch = append(k.limited.batch, bytes.Clone(message))
+		k.limited.Flush()
 		return
 	}
 	if k.queued = append(k.queued, bytes.Clone(message)); k.flush != nil {

@@ -11,7 +11,7 @@ import (
 
 // startWithExpiringValue returns a cluster in which the value of key 1 expires after lifetime.
 func startWithExpiringValue(t *testing.T, lifetime time.Duration) *Simulation {
-	options := DefaultOptions(4)
+	options := buildLocalExchangeOptions(4)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
 	put := s.buildPut(1, nil)

@@ -232,8 +232,8 @@ func TestSlowHostLinkCausesNoFailoverLoop(t *testing.T) {
 	}
 }
 
-func startHostsBehindSlowSiteLink(t *testing.T, hostCount int) (*Simulation, *shaper) {
-	s := New(buildGatewayOptions())
+func startHostsBehindSlowSiteLink(t *testing.T, options Options, hostCount int) (*Simulation, *shaper) {
+	s := New(options)
 	uplink := &shaper{bytesPerSecond: 4 * bytesPerMegabit}
 	for _, shaped := range s.listGateways() {
 		shaped.uplink = uplink
@@ -251,7 +251,7 @@ func startHostsBehindSlowSiteLink(t *testing.T, hostCount int) (*Simulation, *sh
 func TestNewHostReadsBesideSaturatedSiteLink(t *testing.T) {
 	t.Parallel()
 	const hostCount, writesPerHost = 20, 4
-	s, _ := startHostsBehindSlowSiteLink(t, hostCount)
+	s, _ := startHostsBehindSlowSiteLink(t, buildGatewayOptions(), hostCount)
 	s.options.ValuePaddingBytes = 15_000
 	for index := range hostCount * writesPerHost {
 		sender := s.clients[index%hostCount]
@@ -271,7 +271,7 @@ func TestNewHostReadsBesideSaturatedSiteLink(t *testing.T) {
 func TestSaturatedSiteLinkCarriesFewCopies(t *testing.T) {
 	t.Parallel()
 	const hostCount, valueBytes = 20, 60_000
-	s, uplink := startHostsBehindSlowSiteLink(t, hostCount)
+	s, uplink := startHostsBehindSlowSiteLink(t, buildGatewayOptions(), hostCount)
 	s.options.ValuePaddingBytes, uplink.sentBytes = valueBytes, 0
 	var writes []*Write
 	for range hostCount {

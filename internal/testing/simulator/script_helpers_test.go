@@ -20,6 +20,13 @@ func startCluster(t *testing.T, memberCount int, liars ...int) *Simulation {
 	return startClusterWithOptions(t, options)
 }
 
+// buildLocalExchangeOptions is DefaultOptions with independent requests.
+func buildLocalExchangeOptions(memberCount int, liars ...int) Options {
+	options := DefaultOptions(memberCount)
+	options.UsesExchange, options.Liars = true, liars
+	return options
+}
+
 func startClusterWithOptions(t *testing.T, options Options) *Simulation {
 	t.Helper()
 	s := New(options)

@@ -25,7 +25,7 @@ func startOverduePut(t *testing.T, s *Simulation, isDropped func(packet Packet) 
 func TestW7ReadWaitsForOverdueWriteThatCanStillCommit(t *testing.T) {
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
-		s := startCluster(t, 4)
+		s := startClusterWithOptions(t, buildLocalExchangeOptions(4))
 		startOverduePut(t, s, func(packet Packet) bool { return isMessageKind(packet, "prepare") && packet.To != 0 })
 		for member := 1; member < 4 && isRestarted; member++ {
 			s.Kill(member)
@@ -50,7 +50,7 @@ func TestW7ReadWaitsForOverdueWriteThatCanStillCommit(t *testing.T) {
 func TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T) {
 	t.Parallel()
 	const liar = 2
-	s := startCluster(t, 7, liar)
+	s := startClusterWithOptions(t, buildLocalExchangeOptions(7, liar))
 	var heldPackets []Packet
 	startOverduePut(t, s, func(packet Packet) bool {
 		if packet.To > liar && isMessageKind(packet, "proposal", "prepare") {
@@ -71,7 +71,7 @@ func TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T) {
 
 func TestW7AbandonedBranchHoldsNoReadAfterRepair(t *testing.T) {
 	t.Parallel()
-	options := DefaultOptions(7)
+	options := buildLocalExchangeOptions(7)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
 	s.Partition(4, 5, 6)
