@@ -24,7 +24,7 @@ func TestLastWokenCallerDispatchesDeferredStarts(t *testing.T) {
 	pool := NewPool(Config{ClusterID: cluster.Genesis.ClusterID, Members: cluster.Genesis.Epoch.MemberList, Addresses: addresses})
 	defer pool.Close()
 
-	driver := getStreamDriver(t, pool)
+	driver := getHostLock(pool)
 	woken := acquireWaiter(t.Context())
 	driver.wokenCount.Add(1)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -32,9 +32,15 @@ type testLink struct {
 
 	exporter     channel.Exporter
 	requestCount uint64
+	// bindingVersion is the one that requests name.
+	bindingVersion uint16
+	// replies has what receiveReply has read, by row ID. pushedMessages have no request.
+	replies        map[uint32]*testReply
+	pushedMessages []*wire.MemberMessage
+	lastEpoch      []byte
 }
 
-func startResponderFixture(t *testing.T, fileLimit int) *fixture {
+func startResponderFixture(t testing.TB, fileLimit int) *fixture {
 	return startFixtureWith(t, fileLimit, (*replica).openResponder)
 }
 
@@ -51,7 +57,7 @@ func (f *fixture) dialLink(key pkitest.Key) *testLink {
 		return nil
 	}
 	conn.SetOptions(gatewayloop.BuildLinkOptions(exchange.MaxReplyMessageBytes))
-	link := &testLink{fixture: f, conn: stripe.UpgradeDialed(conn, refuseStripe)}
+	link := &testLink{fixture: f, conn: stripe.UpgradeDialed(conn, refuseStripe), replies: map[uint32]*testReply{}}
 	f.t.Cleanup(link.conn.Close)
 	return link
 }
@@ -68,19 +74,25 @@ func (k *testLink) sendItem(kind exchange.Kind, payload wire.Encodable) {
 	require.NoError(k.t, k.conn.Send(transport.Encoded(exchange.AppendItem(nil, kind, payload))))
 }
 
+func (k *testLink) receiveNextItem() (exchange.Kind, []byte) {
+	k.t.Helper()
+	if len(k.unread) == 0 {
+		defer time.AfterFunc(testTimeout, k.conn.Close).Stop()
+		frame, err := k.conn.ReadFrame()
+		require.NoError(k.t, err)
+		k.unread = frame
+	}
+	kind, payload, rest, err := exchange.CutItem(k.unread)
+	require.NoError(k.t, err)
+	k.unread = rest
+	return kind, payload
+}
+
 // receiveItem skips the items of other kinds.
 func (k *testLink) receiveItem(expected exchange.Kind, decoded wire.BoundedMessage) {
 	k.t.Helper()
-	defer time.AfterFunc(testTimeout, k.conn.Close).Stop()
 	for {
-		if len(k.unread) == 0 {
-			frame, err := k.conn.ReadFrame()
-			require.NoError(k.t, err)
-			k.unread = frame
-		}
-		kind, payload, rest, err := exchange.CutItem(k.unread)
-		require.NoError(k.t, err)
-		if k.unread = rest; kind == expected {
+		if kind, payload := k.receiveNextItem(); kind == expected {
 			require.NoError(k.t, decoded.UnmarshalVTUnsafe(payload))
 			return
 		}
@@ -103,34 +115,51 @@ func (p *handshakePipe) Read(buffer []byte) (int, error) {
 	return p.received.Read(buffer)
 }
 
-// connectHost opens session 1 for org2's operator, in a request that directly follows the handshake's last flight.
-func (f *fixture) connectHost() *testLink {
+// connectStranger returns a link whose channel has no session.
+func (f *fixture) connectStranger() *testLink {
 	k := f.dialLink(f.issueGatewayKey(time.Hour))
+	k.openChannel()
+	return k
+}
+
+// openChannel returns as soon as it has sent the handshake's last flight.
+func (k *testLink) openChannel() {
+	f, number := k.fixture, uint32(k.requestCount+1)
 	pipe := &handshakePipe{link: k, Pipe: gatewaynet.NewPipe(f.t.Context(), testTimeout, nil, func(sent []byte) {
-		k.sendItem(exchange.KindHandshake, &wire.HandshakePart{Number: 1, Data: sent})
+		k.sendItem(exchange.KindHandshake, &wire.HandshakePart{Number: number, Data: sent})
 	})}
 	config := gatewaynet.NewChannelConfig(f.genesis.Epoch.MemberList, 0)
 	conn, err := transport.Connect(pipe.Context, pipe, config, transport.Options{})
 	require.NoError(f.t, err)
-	k.exporter = conn.GetExporterValue()
-	proof := k.exporter.SignSession(f.genesis.ClusterID, 1, f.cluster.Companies[1].Operator.Credential,
-		f.cluster.Companies[1].ActiveKey.Signer)
-	message := k.exchangeControl(&wire.RequestControl{
+	k.exporter, k.bindingVersion = conn.GetExporterValue(), 1
+}
+
+// buildProof returns the control that opens a session for key on the link's channel.
+func (k *testLink) buildProof(session uint32, key pkitest.Key) *wire.RequestControl {
+	proof := k.exporter.SignSession(k.genesis.ClusterID, session, key.Credential, k.cluster.Companies[1].ActiveKey.Signer)
+	return &wire.RequestControl{
 		HostKey: proof.Host.PublicKey, ChannelProofs: []*wire.ChannelProof{{Signature: proof.Host.Signature}},
-		Sessions: []*wire.SessionProof{{Session: 1, Chain: proof.Chain, Signature: proof.Signature}},
-	})
+		Sessions: []*wire.SessionProof{{Session: session, Chain: proof.Chain, Signature: proof.Signature}},
+	}
+}
+
+// connectHost opens session 1 for org2's operator, in a request that directly follows the handshake's last flight.
+func (f *fixture) connectHost() *testLink {
+	k := f.connectStranger()
+	message := k.exchangeControl(k.buildProof(1, f.cluster.Companies[1].Operator))
 	require.NotEmpty(f.t, message.GetSessions()[0].ResumptionToken)
 	return k
 }
 
-// sendRequest names the first version of the bindings.
-func (k *testLink) sendRequest(content *wire.RequestContent) {
+// sendRequest returns the ID of its row.
+func (k *testLink) sendRequest(content *wire.RequestContent) uint32 {
 	k.requestCount++
 	content.Number = exchange.BuildRequestNumber(content.Class, k.requestCount)
 	row := &wire.RequestRow{Id: uint32(k.requestCount), Content: wire.Encode(content), IncludesResults: true}
 	id, key := exchange.DeriveChannel(k.exporter)
-	row.Credential = key.AppendCredential(nil, id, 1, new(exchange.ComputeRequestDigest(row.Content)))
+	row.Credential = key.AppendCredential(nil, id, k.bindingVersion, new(exchange.ComputeRequestDigest(row.Content)))
 	k.sendItem(exchange.KindRequestRow, row)
+	return row.Id
 }
 
 func (k *testLink) sendRead(minSequence uint64) {

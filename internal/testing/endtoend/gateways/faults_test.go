@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
@@ -98,9 +99,13 @@ func TestRevokedGatewayHasNoLinksUntilItsCredentialIsReplaced(t *testing.T) {
 	host.requireProgress("the preferred gateway is revoked")
 	_, err = endtoend.FetchGatewayPage(revoked, "/readyz")
 	require.ErrorContains(t, err, "links, expected at least 5")
-	replyCount, err := endtoend.SumGatewayMetric(revoked, "reply_packets_total")
+	linkMetric := "rows_total" // Its own reports of reachability count as reply packets.
+	if !buildinfo.UsesExchange {
+		linkMetric = "reply_packets_total"
+	}
+	forwardedCount, err := endtoend.SumGatewayMetric(revoked, linkMetric)
 	require.NoError(t, err)
-	require.Zero(t, replyCount)
+	require.Zero(t, forwardedCount)
 
 	outputDirectory := filepath.Join(company.Directory, "replacement")
 	cluster.RequireCommand(0, "company", "create-gateway", "--dir", company.Directory, "--output", outputDirectory,

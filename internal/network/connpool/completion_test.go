@@ -23,7 +23,7 @@ func openDisconnectedSession(t *testing.T) *Session {
 
 func TestOperationThatCompletesAtItsStartLeavesNoCompletionBehind(t *testing.T) {
 	session := openDisconnectedSession(t)
-	driver := getStreamDriver(t, session.pool)
+	driver := getHostLock(session.pool)
 	driver.wokenCount.Add(1) // Another caller has yet to run, so starts are deferred.
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -32,10 +32,9 @@ func TestOperationThatCompletesAtItsStartLeavesNoCompletionBehind(t *testing.T) 
 	require.EqualValues(t, 1, driver.wokenCount.Load())
 }
 
-func getStreamDriver(t *testing.T, pool *Pool) *streamDriver {
-	driver, isSelected := pool.driver.(*streamDriver)
-	if !isSelected {
-		t.Skip("this build has another driver")
-	}
-	return driver
+func (d *hostLock) getHostLock() *hostLock { return d }
+
+// getHostLock returns the lock that the pool's driver embeds.
+func getHostLock(pool *Pool) *hostLock {
+	return pool.driver.(interface{ getHostLock() *hostLock }).getHostLock()
 }
