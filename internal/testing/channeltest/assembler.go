@@ -201,7 +201,7 @@ func (h *hostAssembler) openTranslatedChannel(member int, exporter []byte) {
 		defer channels.mutex.Unlock()
 		translator.HandleReply(reply)
 	}
-	translator.HandleRequest = func(request *wire.ClientMessage) { opened.deliverRequest(wire.Encode(request)) }
+	translator.HandleRequest = func(request *wire.ClientMessage) { opened.deliverMessage(wire.Encode(request)) }
 	if channels.byID == nil {
 		channels.byID = map[uint64]*replicatest.Translator{}
 	}

@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
+	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -30,7 +32,10 @@ type Conn struct {
 
 	// translate is set for a member's end of independent requests, which has requests in place of a stream.
 	translate func(*wire.ReplicaMessage)
-	requests  [][]byte
+	// requester is set for a host's end of them.
+	requester *requester
+	// received holds the translated messages for either end.
+	received [][]byte
 }
 
 func newConn(exporter channel.Exporter, end channel.End, sink channel.Sink, address uint64, onClose func()) *Conn {
@@ -44,6 +49,9 @@ func (c *Conn) GetExporterValue() []byte { return c.exporter }
 
 // Send queues messages without a bound, and never blocks. It fails only after the channel has ended.
 func (c *Conn) Send(messages ...transport.Message) error {
+	if c.requester != nil {
+		return c.requester.sendMessages(messages)
+	}
 	if c.translate != nil {
 		for _, message := range messages {
 			c.translate(message.(*wire.ReplicaMessage))
@@ -58,8 +66,13 @@ func (c *Conn) Send(messages ...transport.Message) error {
 	})
 }
 
-// SendProbes sends records that no window bounds, and to each of which the replica replies.
+// SendProbes sends records that no window bounds, and to each of which the replica replies. With independent requests,
+// the gateway does.
 func (c *Conn) SendProbes(count int) error {
+	if c.requester != nil {
+		var ping transport.Message = &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}
+		return c.Send(slices.Repeat([]transport.Message{ping}, count)...)
+	}
 	return c.useStream(func() {
 		for range count {
 			c.stream.SendProbe(c.sink, c.address, 0)
@@ -98,19 +111,22 @@ func (c *Conn) useStream(send func()) error {
 		return c.err
 	}
 	send()
-	if c.translate == nil {
+	if c.sink != nil {
 		c.sink.Flush()
 	}
 	c.changed.Broadcast()
 	return nil
 }
 
-func (c *Conn) deliverRequest(request []byte) {
-	_ = c.useStream(func() { c.requests = append(c.requests, request) }) // A channel that has ended ignores requests.
+func (c *Conn) deliverMessage(message []byte) {
+	_ = c.useStream(func() { c.received = append(c.received, message) }) // A channel that has ended ignores messages.
 }
 
 // GetQueuedBytes returns the size of what waits for the window.
 func (c *Conn) GetQueuedBytes() int {
+	if c.requester != nil {
+		return c.requester.gateway.conn.Load().GetUnsentBytes()
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.stream.GetUnsentBytes()
@@ -118,6 +134,9 @@ func (c *Conn) GetQueuedBytes() int {
 
 // WaitForSpace blocks while more than maxBytes wait for the window.
 func (c *Conn) WaitForSpace(maxBytes int) {
+	for c.requester != nil && c.GetQueuedBytes() > maxBytes && retry.SleepFor(c.requester.gateway.ctx, pollInterval) {
+		continue
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for c.err == nil && c.stream.GetUnsentBytes() > maxBytes {
@@ -130,10 +149,10 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for ; ; c.changed.Wait() {
-		if len(c.requests) > 0 {
-			request := c.requests[0]
-			c.requests = c.requests[1:]
-			return request, nil
+		if len(c.received) > 0 {
+			message := c.received[0]
+			c.received = c.received[1:]
+			return message, nil
 		}
 		message, err := c.stream.TakeMessage(max(wire.MaxClientMessageBytes, wire.MaxReplicaMessageBytes))
 		if c.stream.OwesAcknowledgement() && c.err == nil {
@@ -151,7 +170,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 
 // Close tells the other end, and may be repeated.
 func (c *Conn) Close() {
-	if c.translate == nil { // It has ended either way.
+	if c.translate == nil && c.requester == nil { // It has ended either way.
 		_ = c.useStream(func() { c.stream.SendEmptyRecord(c.sink, c.address, channel.FlagClose) })
 	}
 	c.endChannel(transport.ErrClosed)

@@ -7,9 +7,11 @@ import (
 	"io"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
+	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 )
@@ -26,6 +28,9 @@ func newPipe(ctx context.Context, conn *transport.Conn, packets channel.Sink, ad
 
 // Dial opens a channel to member through the gateway at gatewayAddress, on a connection of its own. Both end with ctx.
 func Dial(ctx context.Context, gatewayAddress string, members *membership.MemberList, member int) (*Conn, error) {
+	if buildinfo.UsesExchange {
+		return dialRequester(ctx, gatewayAddress, members, member)
+	}
 	return openRoute(ctx, gatewayAddress, members, member, func(pipe *gatewaynet.Pipe) (*transport.Conn, error) {
 		return transport.Connect(pipe.Context, pipe, transport.NewClientConfig(transport.ClientProtocol, members, member), transport.Options{})
 	})
@@ -33,11 +38,19 @@ func Dial(ctx context.Context, gatewayAddress string, members *membership.Member
 
 // ForwardHandshake copies a host's handshake to member through the gateway at gatewayAddress, until either pipe ends.
 func ForwardHandshake(host *gatewaynet.Pipe, gatewayAddress string, members *membership.MemberList, member int) {
-	_, _ = openRoute(host.Context, gatewayAddress, members, member, func(replica *gatewaynet.Pipe) (*transport.Conn, error) {
+	copyBytes := func(replica *gatewaynet.Pipe) error {
 		go func() { _, _ = io.Copy(host, replica) }()
 		_, err := io.Copy(replica, host) // A pipe ends only with an error.
-		return nil, err
-	})
+		return err
+	}
+	if !buildinfo.UsesExchange {
+		runHandshake := func(replica *gatewaynet.Pipe) (*transport.Conn, error) { return nil, copyBytes(replica) }
+		_, _ = openRoute(host.Context, gatewayAddress, members, member, runHandshake)
+		return
+	}
+	if gateway, err := dialGateway(host.Context, gatewayAddress, members, func(exchange.Kind, []byte) {}); err == nil {
+		gateway.cancel(gateway.runHandshake(member, copyBytes))
+	}
 }
 
 func openRoute(ctx context.Context, gatewayAddress string, members *membership.MemberList, member int,

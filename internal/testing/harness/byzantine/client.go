@@ -89,11 +89,16 @@ func StartClient(ctx context.Context, config ClientConfig) (*Client, error) {
 	c.epoch.Store(config.Genesis.Epoch)
 	for member := range config.Genesis.Epoch.Members {
 		conn, err := c.connectMember(member)
+		if err == nil {
+			c.conns = append(c.conns, conn)
+			if !slices.Contains(selectiveModes, config.Mode) {
+				err = conn.AuthenticateAtGateway(c.signSession)
+			}
+		}
 		if err != nil {
 			_, stopErr := c.Stop()
 			return nil, errors.Join(err, stopErr)
 		}
-		c.conns = append(c.conns, conn)
 		c.receivers.Go(func() { c.receiveReplies(member, conn) })
 	}
 	c.sender.Go(func() {
@@ -122,12 +127,15 @@ func (c *Client) connectMember(member int) (*channeltest.Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to member %d: %w", member, err)
 	}
-	return conn, conn.Send(c.signSession(conn))
+	return conn, conn.Send(c.buildSessionMessage(conn))
 }
 
-func (c *Client) signSession(conn *channeltest.Conn) *wire.ClientMessage {
-	session := channel.Exporter(conn.GetExporterValue()).SignSession(c.Genesis.ClusterID, 0, c.Credential, c.hostKey)
-	return &wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: session}}
+func (c *Client) signSession(exporter channel.Exporter) *wire.OpenSession {
+	return exporter.SignSession(c.Genesis.ClusterID, 0, c.Credential, c.hostKey)
+}
+
+func (c *Client) buildSessionMessage(conn *channeltest.Conn) *wire.ClientMessage {
+	return &wire.ClientMessage{Body: &wire.ClientMessage_OpenSession{OpenSession: c.signSession(conn.GetExporterValue())}}
 }
 
 // Stop ends the client. The outcome's details count the replicas' replies by result code and refusal

@@ -48,6 +48,10 @@ var clientBehaviors = map[string]clientBehavior{
 	workload.RawHandshakes:    {rawFloodInterval, (*Client).repeatHandshakes},
 }
 
+// selectiveModes send a write to only some members. Their connections stay anonymous, because a gateway gives the write
+// of an authenticated host to every member.
+var selectiveModes = []string{workload.SkipPrimary, workload.ConflictingRequests}
+
 func newSessionID() []byte { return []byte(rand.Text()[:operation.SessionIDSize]) }
 
 // signMetadataUpdate returns a write that needs no data key, on a key that no workload uses.

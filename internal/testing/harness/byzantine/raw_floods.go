@@ -126,7 +126,7 @@ func (c *Client) sendControlMessages(uint64) {
 		case 1:
 			message = &wire.ClientMessage{Body: &wire.ClientMessage_Status{Status: true}}
 		case 2:
-			message = c.signSession(c.conns[member])
+			message = c.buildSessionMessage(c.conns[member])
 		case 3:
 			message = transport.Encoded{0xff}
 		default:
