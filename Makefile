@@ -87,16 +87,17 @@ test-packages-split: test-packages test-end-to-end-run test-end-to-end-skip
 test-end-to-end-%:
 	go test -timeout 30m -$* '^Test[A-Q]' ./internal/testing/endtoend
 
-# Upgrades a cluster of v0.4.0's binary to this tree's. Needs a git clone that has RELEASED_COMMIT.
-RELEASED_COMMIT := ef215f95bc2e42e080e2b5202992eba7655ad6b8
-RELEASED_BINARY := $(PEER_DIRECTORY)/heptad-$(RELEASED_COMMIT)
+# Upgrades clusters of v0.5.0's and v0.4.0's binaries to this tree's. Needs a git clone that has both commits.
+RELEASED_BINARY := $(PEER_DIRECTORY)/heptad-1a3c190430d9fc6ad2821f4d9c53b28bbe08d7e6
+EARLIER_BINARY := $(PEER_DIRECTORY)/heptad-ef215f95bc2e42e080e2b5202992eba7655ad6b8
 .PHONY: install-released test-upgrade
-install-released: $(RELEASED_BINARY)
+install-released: $(RELEASED_BINARY) $(EARLIER_BINARY)
 test-upgrade: install-released
-	go test -count=1 -run '^TestReleased' ./internal/testing/endtoend/upgrade -released-binary "$(RELEASED_BINARY)"
-$(RELEASED_BINARY):
+	go test -count=1 -v -tags exchange -run '^TestReleased' ./internal/testing/endtoend/upgrade \
+		-released-binary "$(RELEASED_BINARY)" -earlier-binary "$(EARLIER_BINARY)"
+$(RELEASED_BINARY) $(EARLIER_BINARY): $(PEER_DIRECTORY)/heptad-%:
 	set -e; source_directory=$$(mktemp -d); trap 'rm -rf "$$source_directory"' EXIT; \
-	git archive --output "$$source_directory/source.tar" $(RELEASED_COMMIT); \
+	git archive --output "$$source_directory/source.tar" $*; \
 	tar -C "$$source_directory" -xf "$$source_directory/source.tar"; \
 	go -C "$$source_directory" build -buildvcs=false -o "$@" ./cmd/heptad
 

@@ -11,12 +11,14 @@ import (
 )
 
 type versionRecord struct {
-	Version            string `json:"version"`
-	MaxProtocolVersion uint32 `json:"max_protocol_version"`
-	MinWireVersion     int    `json:"min_wire_version"`
-	MaxWireVersion     int    `json:"max_wire_version"`
-	GoVersion          string `json:"go_version"`
-	Platform           string `json:"platform"`
+	Version              string `json:"version"`
+	MaxProtocolVersion   uint32 `json:"max_protocol_version"`
+	MinWireVersion       int    `json:"min_wire_version"`
+	MaxWireVersion       int    `json:"max_wire_version"`
+	MinClientWireVersion int    `json:"min_client_wire_version"`
+	MaxClientWireVersion int    `json:"max_client_wire_version"`
+	GoVersion            string `json:"go_version"`
+	Platform             string `json:"platform"`
 }
 
 func newBuildVersionCommand() *cobra.Command {
@@ -33,6 +35,7 @@ func newBuildVersionCommand() *cobra.Command {
 			MinWireVersion: transport.MinWireVersion, MaxWireVersion: transport.MaxWireVersion,
 			GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 		}
+		record.MinClientWireVersion, record.MaxClientWireVersion = transport.GetClientWireVersions()
 		return call.printResult(record, "heptad %s (protocol version %d, %s, %s)", record.Version, record.MaxProtocolVersion, record.GoVersion, record.Platform)
 	}
 	return command

@@ -9,15 +9,23 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 )
 
-// Each release speaks the wire versions of its predecessor too, so companies upgrade one at a time. A wire version
-// covers what passes between the two ends of one connection. Whatever is forwarded, stored or compared among members
-// changes only with the protocol version, in package rules.
+// A wire version covers what passes between the two ends of one connection. Whatever is forwarded, stored or compared
+// among members changes only with the protocol version, in package rules. A release that keeps its predecessor's
+// versions in both ranges lets companies upgrade one process at a time.
 const (
+	// MinWireVersion and MaxWireVersion are those of the peer and issuer protocols.
 	MinWireVersion = 4
 	MaxWireVersion = 4
-	// exchangeWireVersion replaces both in the client, gateway and link protocols under buildinfo.UsesExchange.
-	exchangeWireVersion = 5
+	// These are those of the client, gateway and link protocols under buildinfo.UsesExchange.
+	minClientWireVersion = 5
+	maxClientWireVersion = 5
 )
+
+// GetClientWireVersions returns the range that hosts, gateways and a replica's client port speak.
+func GetClientWireVersions() (oldest, newest int) {
+	versions := ClientProtocol.getVersions()
+	return versions.oldest, versions.newest
+}
 
 // A server can select only an ALPN name that the dialer offers. So a dialer also offers these two, with which a server
 // reports the side that needs an upgrade.
@@ -33,7 +41,7 @@ type versionRange struct{ oldest, newest int }
 func (p Protocol) getVersions() versionRange {
 	isRequestPath := p == ClientProtocol || p == GatewayProtocol || p == LinkProtocol
 	if isRequestPath && buildinfo.UsesExchange {
-		return versionRange{oldest: exchangeWireVersion, newest: exchangeWireVersion}
+		return versionRange{oldest: minClientWireVersion, newest: maxClientWireVersion}
 	}
 	return versionRange{oldest: MinWireVersion, newest: MaxWireVersion}
 }

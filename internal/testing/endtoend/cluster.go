@@ -30,7 +30,8 @@ var AllMembers = []int{0, 1, 2, 3, 4, 5, 6}
 type Options struct {
 	// Directory may hold a stopped cluster. By default it is a new one.
 	Directory string
-	// Binary runs the servers. By default it is the test's own build.
+	// Binary runs the servers. By default it is the test's own build. StartCluster does not wait until the replicas of
+	// another one serve, because it may have another client protocol.
 	Binary string
 	// RotationInterval is by default so long that no key rotates during a test.
 	RotationInterval time.Duration
@@ -118,7 +119,9 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 	}
 	require.NoError(t, processes.Start(NewContext(t)))
 	cluster.observer = cluster.OpenSession(0)
-	cluster.WaitUntilServing(AllMembers...)
+	if options.Binary == "" {
+		cluster.WaitUntilServing(AllMembers...)
+	}
 	return cluster
 }
 

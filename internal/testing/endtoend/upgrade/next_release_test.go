@@ -1,4 +1,4 @@
-// Package upgrade tests a rolling upgrade to a build that stands for the next release.
+// Package upgrade tests upgrades from released binaries, and to a build that stands for the next release.
 package upgrade
 
 import (
@@ -18,10 +18,10 @@ const repositoryRoot = "../../../.."
 
 func TestMain(m *testing.M) { endtoend.RunTests(m) }
 
-// nextReleaseEdits add a wire version and a rules revision. The revision truncates the creation time of each version
-// to a second, so a replica that applied it to the wrong block would differ from the others after any put.
+// nextReleaseEdits add a wire version to each range, and a rules revision. The revision truncates the creation time of
+// each version to a second, so a replica that applied it to the wrong block would differ from the others after any put.
 var nextReleaseEdits = []struct{ path, pattern, replacement string }{
-	{"internal/network/transport/version.go", `MaxWireVersion = \d+`, "$0 + 1"},
+	{"internal/network/transport/version.go", `(?s)(MaxWireVersion = \d+)(.*maxClientWireVersion = \d+)`, "$1 + 1$2 + 1"},
 	{"internal/protocol/rules/rules.go", `Current = Revision\d+`, "$0 + 1"},
 	{"internal/state/key_operations.go", `if len\(put\.Ciphertext\) > maxInlineBytes \{`, `
 		if e.rules == rules.Current {
