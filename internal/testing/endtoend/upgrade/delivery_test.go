@@ -30,10 +30,11 @@ func (f *releasedFixture) startDeliveries(binaryPath string) *deliveries {
 	d := &deliveries{releasedFixture: f, startLogPath: filepath.Join(directory, "starts")}
 	d.syncedPath = filepath.Join(directory, "synced", "PASSWORD")
 	const script = `trap 'echo stopped >>"$0"; exit' TERM; echo "$PASSWORD" >>"$0"; sleep 3600 & wait`
+	// Unlike sync, exec gives up at its timeout if it has never had an answer.
 	d.processes = []*devcluster.Process{
 		f.startClient(binaryPath, "sync", deliveredPrefix, filepath.Dir(d.syncedPath)),
 		f.startClient(binaryPath, "exec", deliveredPrefix, "--restart", "--restart-jitter", "0s", "--variable", "PASSWORD",
-			"--", "sh", "-c", script, d.startLogPath),
+			"--timeout", "1h", "--", "sh", "-c", script, d.startLogPath),
 	}
 	return d
 }
