@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/core/node/nodetest"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -14,6 +15,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+func newRequest(f *nodetest.Node, reader *Reader) *Request {
+	return &Request{Reader: reader, Sequence: f.GetExecutedSequence(), Epoch: f.Serving.Epoch, Now: f.Now}
+}
 
 const (
 	testNamespace = "org1/app"
@@ -31,18 +36,18 @@ func (c *recordCounter) RecordReads(reads *audit.ReadBuffer) {
 }
 
 // newReadFixture returns a state with testKey, and a reader that has a grant on it.
-func newReadFixture(t testing.TB) (*fixture, *Reader) {
-	f := newFixture(t, mvcc.NewMemoryStore())
-	reader := NewReader(f.Companies[0].Issue(pki.RoleWorkload, "app", f.now).Identity)
-	f.createNamespace(0, testNamespace, reader.Identity.ID)
-	f.applyOperations(0, buildPut(testKey, []byte("ciphertext")))
+func newReadFixture(t testing.TB) (*nodetest.Node, *Reader) {
+	f := nodetest.NewNode(t, mvcc.NewMemoryStore())
+	reader := NewReader(f.Companies[0].Issue(pki.RoleWorkload, "app", f.Now).Identity)
+	f.CreateNamespace(0, testNamespace, reader.Identity.ID)
+	f.ApplyOperations(0, nodetest.BuildPut(testKey, []byte("ciphertext")))
 	return f, reader
 }
 
 func TestStatementMatchesResultAndIsRecordedAtEndOfBatch(t *testing.T) {
 	f, reader := newReadFixture(t)
 	var auditor recordCounter
-	e, request := NewEvaluator(f, &auditor), f.newRequest(reader)
+	e, request := NewEvaluator(f, &auditor), newRequest(f, reader)
 	expected, err := f.Read(reader.Identity, wire.NewGetQuery(testKey, 0), mvcc.Latest)
 	require.NoError(t, err)
 	digest := operation.ComputeResultDigest(expected.Result)
@@ -71,16 +76,16 @@ func TestRefusedReadIsNeitherChargedNorRecorded(t *testing.T) {
 		require.Equal(t, expectedReason == wire.RefusalReason_REFUSAL_REASON_OVERLOADED, IsRetryable(err))
 		require.Zero(t, outcome.RateCost)
 	}
-	request := f.newRequest(reader)
+	request := newRequest(f, reader)
 	requireRefusal(request, encodedGet[:5], ErrInvalidRead, wire.RefusalReason_REFUSAL_REASON_INVALID)
 	requireRefusal(request, list, ErrNeedsBulk, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
-	requireRefusal(f.newRequest(nil), encodedGet, ErrNoSession, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
+	requireRefusal(newRequest(f, nil), encodedGet, ErrNoSession, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 	expired, otherEpoch := *request, *request
 	expired.Now, otherEpoch.Epoch = reader.Identity.NotAfter.Add(time.Nanosecond), &membership.Epoch{}
 	requireRefusal(&expired, encodedGet, ErrNoSession, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED)
 	requireRefusal(&otherEpoch, encodedGet, node.ErrReadHeld, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
 	// The batch still holds the state before the revocation, in which it has cached the reader's admission.
-	f.applyOperations(0, buildRevocation(reader.Identity.ID))
+	f.ApplyOperations(0, nodetest.BuildRevocation(reader.Identity.ID))
 	requireRefusal(request, encodedGet, mvcc.ErrHistoryUnavailable, wire.RefusalReason_REFUSAL_REASON_HISTORY_UNAVAILABLE)
 	e.EndBatch()
 	require.Zero(t, auditor.recordCount)
@@ -88,13 +93,13 @@ func TestRefusedReadIsNeitherChargedNorRecorded(t *testing.T) {
 
 func TestPendingWritesAreShownOnlyToAuthorizedReader(t *testing.T) {
 	f, reader := newReadFixture(t)
-	block := f.buildBlock(f.buildRequest(0, buildPut(testKey, []byte("later"))))
-	f.serving.PreparedWrites.AddBlock(block, f.serving.Epoch.MemberList, f.now)
-	stranger := NewReader(f.Companies[0].Issue(pki.RoleWorkload, "stranger", f.now).Identity)
+	block := f.BuildBlock(f.BuildRequest(0, nodetest.BuildPut(testKey, []byte("later"))))
+	f.Serving.PreparedWrites.AddBlock(block, f.Serving.Epoch.MemberList, f.Now)
+	stranger := NewReader(f.Companies[0].Issue(pki.RoleWorkload, "stranger", f.Now).Identity)
 	e := NewEvaluator(f, nil)
 	defer e.EndBatch()
 	for reader, expected := range map[*Reader][]uint64{reader: {block.Sequence}, stranger: nil} {
-		_, err := e.Evaluate(f.newRequest(reader), encodedGet)
+		_, err := e.Evaluate(newRequest(f, reader), encodedGet)
 		require.NoError(t, err)
 		actual, _ := e.AppendPendingWrites(nil, block.Sequence-1)
 		require.Equal(t, expected, actual)
@@ -103,13 +108,13 @@ func TestPendingWritesAreShownOnlyToAuthorizedReader(t *testing.T) {
 
 func TestFrequentQueriesDoNotAllocate(t *testing.T) {
 	f, reader := newReadFixture(t)
-	f.applyOperations(0, buildRevocation(reader.Identity.ID+"-other"))
+	f.ApplyOperations(0, nodetest.BuildRevocation(reader.Identity.ID+"-other"))
 	status := &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Key: testKey}}}
 	reads := []PlannedRead{
 		{Reader: reader, EncodedQuery: encodedGet}, {Reader: reader, EncodedQuery: encodedGet, IncludesResult: true},
 		{Reader: reader, EncodedQuery: wire.Encode(status), IncludesResult: true},
 	}
-	e, request := NewEvaluator(f, &recordCounter{}), f.newRequest(reader)
+	e, request := NewEvaluator(f, &recordCounter{}), newRequest(f, reader)
 	defer e.EndBatch()
 	request.ID = audit.RequestID{1}
 	// The run has no EndBatch, because the race detector makes the pool of views drop some.
@@ -130,7 +135,7 @@ func FuzzEvaluate(f *testing.F) {
 	source, reader := newReadFixture(f)
 	f.Add(encodedGet)
 	f.Add(wire.Encode(&wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Key: testKey}}}))
-	e, request := NewEvaluator(source, &recordCounter{}), source.newRequest(reader)
+	e, request := NewEvaluator(source, &recordCounter{}), newRequest(source, reader)
 	request.AllowsBulk = true
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		defer e.EndBatch()
