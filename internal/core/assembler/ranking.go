@@ -25,17 +25,20 @@ const (
 	sourceFailureInterval = 100 * time.Millisecond
 	// A member gives credit while it has been in a quorum within creditPeriod of the latest one (F3).
 	creditPeriod = time.Second
-	// minUpdateLatency is the quorum's latency above which a second round costs more than updates do (R5).
-	minUpdateLatency = 10 * time.Millisecond
+	// minUpdateRoundTrip is the quorum's round trip above which a second round costs more than updates do (R5). Queueing
+	// does not count, because updates take more processor time than second rounds, and would prolong an overload.
+	minUpdateRoundTrip = 10 * time.Millisecond
+	// A round trip grows by the elapsed time divided by roundTripDriftDivisor, so that it follows a longer route.
+	roundTripDriftDivisor = 1000
 	// lateMargin is added to a latency before an answer is overdue.
 	lateMargin = 10 * time.Millisecond
 )
 
 // health is what a gateway has measured of a member. It only affects whom the gateway asks and waits for.
 type health struct {
-	// latency is zero until the first sample.
-	latency       time.Duration
-	sourcePenalty time.Duration
+	// latency is an average, and roundTrip the recent minimum. Both are zero until the first sample.
+	latency, roundTrip time.Duration
+	sourcePenalty      time.Duration
 	// sourceCredit is earned by supplying results. The penalty does not grow before nextPenaltyTime.
 	sourceCredit    int
 	nextPenaltyTime instant
@@ -48,8 +51,9 @@ func newHealth(now instant) health { return health{agreementTime: now} }
 
 func (h *health) recordLatency(sample time.Duration) {
 	if sample = min(sample, maxLatency); h.latency == 0 {
-		h.latency = sample
+		h.latency, h.roundTrip = sample, sample
 	}
+	h.roundTrip = min(h.roundTrip, sample)
 	h.latency += (sample - h.latency) / averageWeight
 }
 
@@ -91,8 +95,8 @@ type ranking struct {
 	sources []int
 	// suspects mostly disagree with the quorum, and creditors are the members whose windows count.
 	suspects, creditors quorum.MemberSet
-	// quorumLatency is that of the farthest member that a quorum needs.
-	quorumLatency time.Duration
+	// These are of the farthest member that a quorum needs.
+	quorumLatency, quorumRoundTrip time.Duration
 	// timelyCount is how many of sources answer no later than the quorum.
 	timelyCount int
 }
@@ -105,12 +109,14 @@ func (g *Gateway) getRanking() *ranking {
 }
 
 func (g *Gateway) refreshRanking() {
-	decay := math.Exp2(-float64(g.now-g.ranking.refreshTime) / float64(sourcePenaltyHalfLife))
+	elapsed := g.now - g.ranking.refreshTime
+	decay := math.Exp2(-float64(elapsed) / float64(sourcePenaltyHalfLife))
 	result := ranking{refreshTime: g.now, sources: g.ranking.sources[:0]}
 	var latestAgreementTime instant
 	for member := range g.statistics.LinkedMembers.All() {
 		health := &g.links[member].health
 		health.sourcePenalty = time.Duration(float64(health.sourcePenalty) * decay)
+		health.roundTrip = min(health.roundTrip+elapsed/roundTripDriftDivisor, health.latency)
 		latestAgreementTime = max(latestAgreementTime, health.agreementTime)
 		if result.sources = append(result.sources, member); health.isSuspect() {
 			result.suspects.Add(member)
@@ -124,6 +130,7 @@ func (g *Gateway) refreshRanking() {
 		health := &g.links[member].health
 		if rank < quorumSize {
 			result.quorumLatency = max(result.quorumLatency, health.latency)
+			result.quorumRoundTrip = max(result.quorumRoundTrip, health.roundTrip)
 		}
 		if latestAgreementTime-health.agreementTime <= creditPeriod {
 			result.creditors.Add(member)

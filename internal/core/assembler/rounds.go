@@ -46,7 +46,7 @@ func (r *request) start() {
 	if r.kind == writeRequest || isBulkClass(r.class) {
 		r.endTime = g.now + writeLifetime
 	}
-	r.acceptsUpdates = r.kind == readRequest && !isBulkClass(r.class) && ranking.quorumLatency > minUpdateLatency
+	r.acceptsUpdates = r.kind == readRequest && !isBulkClass(r.class) && ranking.quorumRoundTrip > minUpdateRoundTrip
 	reachable, isWrite := r.named&g.statistics.LinkedMembers, r.kind == writeRequest
 	for member := range reachable.All() {
 		if l := g.links[member]; l.isBacklogged(r.class) || (r.isSkippable && l.windows[r.class].isExceeded()) {

@@ -200,6 +200,34 @@ func TestUpdatesReplaceASecondRound(t *testing.T) {
 	n.checkIdle()
 }
 
+func TestOnlyDistanceEnablesUpdates(t *testing.T) {
+	n := newNetwork(t)
+	host := n.addHost()
+	acceptsUpdatesAfter := func(roundTrip, duration time.Duration) bool {
+		for _, member := range n.members {
+			member.roundTrip = roundTrip
+		}
+		n.sendReads(host, int(duration/(10*ms)), 10*ms)
+		rows := n.members[0].rows
+		return rows[len(rows)-1].AcceptsUpdates
+	}
+	for index, step := range []struct {
+		roundTrip, duration time.Duration
+		isExpected          bool
+	}{
+		{1 * ms, time.Second, false},
+		{40 * ms, 5 * time.Second, false}, // A queue that is empty once in 5 s.
+		{1 * ms, 10 * ms, false},
+		{40 * ms, 5 * time.Second, false},
+		{40 * ms, 10 * time.Second, true},
+		{1 * ms, 100 * ms, false},
+	} {
+		if actual := acceptsUpdatesAfter(step.roundTrip, step.duration); actual != step.isExpected {
+			t.Fatalf("step %d: accepts_updates=%t, expected %t", index, actual, step.isExpected)
+		}
+	}
+}
+
 func TestFutureFloorsDelayNoRead(t *testing.T) {
 	n := newWarmNetwork(t)
 	for index, member := range n.members {
