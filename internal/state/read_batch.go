@@ -64,6 +64,8 @@ type ReadBatch struct {
 	// state is nil, or was acquired for sequence.
 	state    *stateView
 	sequence uint64
+	// hasLatestAdmissions describes the last answer.
+	hasLatestAdmissions bool
 
 	answer       Answer
 	message      wire.ReadAnswer
@@ -90,11 +92,15 @@ func (b *ReadBatch) Release() {
 	}
 }
 
+// HasLatestAdmissions reports that no block after the state of the last answer has revoked anything.
+func (b *ReadBatch) HasLatestAdmissions() bool { return b.hasLatestAdmissions }
+
 // ReadInBatch is AnswerQuery with an answer that belongs to batch, and is valid until its next use. It does not
 // allocate for a get or a data key status.
 func (m *Machine) ReadInBatch(
 	batch *ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options ReadOptions,
 ) (_ *wire.ReadAnswer, err error) {
+	batch.hasLatestAdmissions = false
 	if query.GetPoint() != nil || query.UsesPin() {
 		batch.answer, err = m.AnswerQuery(reader.Identity, query, sequence, options)
 	} else {
@@ -118,6 +124,7 @@ func (m *Machine) answerInBatch(
 		batch.resultBuffer = make([]byte, batchResultBytes)
 	}
 	state := batch.state
+	batch.hasLatestAdmissions = state.cache != nil // The latest access cache is valid for this state too.
 	state.ownScratch.reset()
 	state.ownMemo.reset()
 	state.evaluator.queryContext, batch.answer = queryContext{reader: reader.Identity, session: reader}, Answer{}

@@ -70,6 +70,9 @@ type Request struct {
 	ID    audit.RequestID
 	Index uint16
 
+	// IsRecorded reports that the log has this read as an authorized one, so only a rejection needs another record.
+	IsRecorded bool
+
 	IncludesResult bool
 	// Without these, a query that may be costly fails with ErrNeedsBulk, and one that would wait for the disk with
 	// ErrNeedsDisk. A loop sets neither.
@@ -200,7 +203,7 @@ func computeRateCost(query *wire.Query) int {
 }
 
 func (e *Evaluator) recordRead(request *Request, query *wire.Query, answer *wire.ReadAnswer) {
-	if e.auditor == nil {
+	if e.auditor == nil || (request.IsRecorded && len(answer.Rejections) == 0) {
 		return
 	}
 	identity := request.Reader.Identity
@@ -241,7 +244,7 @@ func (e *Evaluator) runQuery(
 			return nil, err
 		}
 	}
-	if answer.ExecutedSequence > request.Sequence {
+	if answer.ExecutedSequence > request.Sequence && !e.batch.HasLatestAdmissions() {
 		if err := e.checkLatestAdmission(reader, request.Sequence); err != nil {
 			return nil, err
 		}
@@ -285,11 +288,5 @@ func (e *Evaluator) AppendPendingWrites(
 	if get == nil || !e.outcome.IsAuthorized {
 		return sequences, 0
 	}
-	for sequence, keys := range e.node.GetServingState().PreparedWrites.IterateWrittenKeys {
-		lastSequence = max(lastSequence, sequence)
-		if _, isWritten := keys[get.Key]; isWritten && sequence > answeredSequence {
-			sequences = append(sequences, sequence)
-		}
-	}
-	return sequences, lastSequence
+	return e.node.GetServingState().PreparedWrites.AppendWriters(sequences, get.Key, answeredSequence)
 }

@@ -20,7 +20,7 @@ var ErrWriteUndecided = fmt.Errorf("%w: an overdue write that concerns the read 
 // commit after an outage of any length. It is safe for concurrent use.
 type PreparedWrites struct {
 	maxClockSkew time.Duration
-	blocks       atomic.Pointer[[]*preparedBlock]
+	blocks       atomic.Pointer[preparedList]
 	// minReadSequence is the last decided block that held an overdue write. A frame can still ask for an earlier state (R5).
 	minReadSequence atomic.Uint64
 }
@@ -29,19 +29,19 @@ type preparedBlock struct {
 	*operation.Block
 	// prepareTime is when this process first prepared the block. It is zero if an earlier process did.
 	prepareTime time.Time
-	// overdueTime is when a deadline at the block's time becomes overdue. Every read compares it.
+	// overdueTime is when a deadline at the block's time becomes overdue.
 	overdueTime time.Time
 	// stageStartTime belongs to the node's goroutine.
 	stageStartTime time.Time
 	// listTargets decodes the writes at its first call.
 	listTargets func() []writeTarget
 	// getNames returns the set of the targets' names.
-	getNames func() map[string]struct{}
+	getNames func() *nameSet
 }
 
 func (p *PreparedWrites) listBlocks() []*preparedBlock {
-	if blocks := p.blocks.Load(); blocks != nil {
-		return *blocks
+	if list := p.blocks.Load(); list != nil {
+		return list.blocks
 	}
 	return nil
 }
@@ -51,32 +51,11 @@ func (p *PreparedWrites) AddBlock(block *operation.Block, members *membership.Me
 	blocks := p.listBlocks()
 	if !slices.ContainsFunc(blocks, func(other *preparedBlock) bool { return other.Digest == block.Digest }) {
 		listTargets := sync.OnceValue(func() []writeTarget { return listWriteTargets(block, members) })
-		getNames := sync.OnceValue(func() map[string]struct{} { return collectNames(listTargets()) })
-		p.blocks.Store(new(append(slices.Clip(blocks), &preparedBlock{
+		getNames := sync.OnceValue(func() *nameSet { return collectNames(listTargets()) })
+		p.blocks.Store(newPreparedList(append(slices.Clip(blocks), &preparedBlock{
 			Block: block, prepareTime: prepareTime, overdueTime: time.Unix(0, block.Time).Add(p.maxClockSkew),
 			listTargets: listTargets, getNames: getNames,
 		})))
-	}
-}
-
-func collectNames(targets []writeTarget) map[string]struct{} {
-	names := make(map[string]struct{}, len(targets))
-	for _, target := range targets {
-		names[target.name] = struct{}{}
-	}
-	return names
-}
-
-// IterateWrittenKeys yields the sequence number of each block, and a set that includes the keys that it writes.
-// After a view change, sequence numbers may repeat and descend. p may be nil.
-func (p *PreparedWrites) IterateWrittenKeys(yield func(sequence uint64, keys map[string]struct{}) bool) {
-	if p == nil {
-		return
-	}
-	for _, block := range p.listBlocks() {
-		if !yield(block.Sequence, block.getNames()) {
-			return
-		}
 	}
 }
 
@@ -118,7 +97,7 @@ func (p *PreparedWrites) removeDecided(epoch uint64, executed consensus.Referenc
 			p.minReadSequence.Store(executed.Sequence)
 		}
 	}
-	p.blocks.Store(&kept)
+	p.blocks.Store(newPreparedList(kept))
 }
 
 // CheckRead returns ErrWriteUndecided if an overdue write could change the answer as of sequence. Every quorum of
@@ -134,7 +113,7 @@ func (p *PreparedWrites) CheckRead(reader *membership.Identity, query *wire.Quer
 		}
 		return target.changesAnswer(reader, query, names)
 	}
-	for _, block := range p.listBlocks() {
+	for _, block := range p.blocks.Load().listUnlessRecent(now) {
 		if p.hasOverdueTarget(block, now, changesAnswer) {
 			return fmt.Errorf("%w: sequence=%d", ErrWriteUndecided, block.Sequence)
 		}

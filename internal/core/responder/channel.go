@@ -9,6 +9,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/accounting"
 	"github.com/rivenmoor/heptad/internal/core/watching"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -67,8 +68,9 @@ type Channel struct {
 	hintCount     uint64
 	// checks wait for their watch status.
 	checks []*request
-	// hostKey is nil until the host has proved it (R1).
+	// hostKey is nil until the host has proved it (R1). hostKeyStart spares a read its cache miss.
 	hostKey           []byte
+	hostKeyStart      audit.RequestID
 	memberListBinding *wire.Binding
 	// strangerQuota counts the channel while it is a stranger.
 	strangerQuota *accounting.Quota

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/accounting"
@@ -24,6 +25,8 @@ const (
 	evictionInterval = time.Second
 
 	shardCount = 64
+	// recentChannelCount is a multiple of shardCount.
+	recentChannelCount = 1 << 16
 	// shardSweepInterval makes a sweep of all channels take about 3 s.
 	shardSweepInterval = 50 * time.Millisecond
 )
@@ -37,16 +40,31 @@ type channelShard struct {
 // channelTable holds the open channels, by their IDs.
 type channelTable struct {
 	shards [shardCount]channelShard
+	// recent finds most channels without a lock, and with one cache miss. The mutex of an entry's shard guards its
+	// changes, so it holds no channel that was removed.
+	recent [recentChannelCount]atomic.Pointer[Channel]
 	// These belong to HandleTick.
 	nextShard int
 	sweepTime time.Duration
 }
 
+// guessChannel returns nil, or the channel that most likely has this ID. It does not read that channel.
+func (t *channelTable) guessChannel(id uint64) *Channel {
+	return t.recent[id%recentChannelCount].Load()
+}
+
 func (t *channelTable) findChannel(id uint64) *Channel {
+	if guessed := t.guessChannel(id); guessed != nil && guessed.id == id {
+		return guessed
+	}
 	shard := &t.shards[id%shardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	return shard.channels[id]
+	found := shard.channels[id]
+	if found != nil {
+		t.recent[id%recentChannelCount].Store(found)
+	}
+	return found
 }
 
 // addChannel returns false if the ID is in use.
@@ -69,6 +87,7 @@ func (t *channelTable) removeChannel(removed *Channel) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	delete(shard.channels, removed.id)
+	t.recent[removed.id%recentChannelCount].CompareAndSwap(removed, nil)
 }
 
 // listChannels replaces the random order of a map with one that the simulator can repeat.

@@ -3,6 +3,8 @@ package responder
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -426,4 +428,18 @@ func TestR7StepsPerChannelAreBounded(t *testing.T) {
 	require.Nil(t, host.buildGet().exchangeRow().message)
 	f.advanceTime(time.Second)
 	require.NotNil(t, host.buildGet().exchangeRow().message.GetMemberListUpdate())
+}
+
+func TestSessionTableFindsExactlyItsNumbers(t *testing.T) {
+	for _, numbers := range [][]uint32{{}, {0}, {1, 2, 3}, {1, 4, 5, 7}, {0, 2, math.MaxUint32}} {
+		var table sessionTable
+		for _, number := range numbers {
+			table = append(table, sessionEntry{number: number})
+		}
+		for _, number := range []uint32{0, 1, 2, 3, 4, 5, 6, 7, 8, math.MaxUint32 - 1, math.MaxUint32} {
+			expectedIndex, isExpected := slices.BinarySearch(numbers, number)
+			index, isOpen := table.findIndex(number)
+			require.Equal(t, []any{expectedIndex, isExpected}, []any{index, isOpen}, "%d in %v", number, numbers)
+		}
+	}
 }

@@ -55,7 +55,8 @@ func newFleetLoad(b *testing.B) *fleetLoad {
 		host := l.link.connectStranger()
 		c := host.getChannel()
 		c.proveHostKey(host.buildProofControl())
-		l.hosts[index], host.bindingVersion = host, uint16(c.getBindings(l.server.loadKeys(l.Now), 0).Version)
+		c.bindKeys(l.server.loadKeys(l.Now))
+		l.hosts[index], host.bindingVersion = host, c.bindingVersion
 		require.NoError(b, c.joinAccount(fleet.Sessions[index*nodetest.SessionsPerHost], l.Now))
 	}
 	for _, session := range fleet.Random.Perm(len(fleet.Sessions)) { // Their addresses have no order.

@@ -142,13 +142,20 @@ func (k *Link) getRecord(id uint32) *record {
 	return &(*page)[id%recordsPerPage]
 }
 
+// peekRecord is getRecord, but returns nil instead of allocating.
+func (k *Link) peekRecord(id uint32) *record {
+	if page := k.records[exchange.GetSlot(id)/recordsPerPage]; page != nil {
+		return &page[id%recordsPerPage]
+	}
+	return nil
+}
+
 // findRecord returns nil unless the slot's latest request has this ID.
 func (k *Link) findRecord(id uint32) *record {
-	page := k.records[exchange.GetSlot(id)/recordsPerPage]
-	if page == nil || page[id%recordsPerPage].id != id || page[id%recordsPerPage].roundCount == 0 {
-		return nil
+	if found := k.peekRecord(id); found != nil && found.id == id && found.roundCount > 0 {
+		return found
 	}
-	return &page[id%recordsPerPage]
+	return nil
 }
 
 // sendEpoch sends the record unless the gateway has it.

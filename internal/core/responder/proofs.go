@@ -70,6 +70,7 @@ func (c *Channel) proveHostKey(control *wire.RequestControl) []byte {
 		c.mutex.Lock()
 		if c.hostKey == nil {
 			c.hostKey = bytes.Clone(control.HostKey)
+			copy(c.hostKeyStart[:], c.hostKey)
 		}
 		hostKey = c.hostKey
 		c.mutex.Unlock()

@@ -4,10 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-
 	"github.com/rivenmoor/heptad/internal/core/accounting"
-	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -25,8 +22,6 @@ const (
 const (
 	// MaxRowWait is how long a new row may wait for its loop before it is rejected (F3).
 	MaxRowWait = 100 * time.Millisecond
-	// prefetchCount bounds the rows and the reads that are prefetched together.
-	prefetchCount = 32
 	// maxQueuedBytesPerCompany bounds the rows that wait in one loop.
 	maxQueuedBytesPerCompany = 32 << 20
 )
@@ -120,42 +115,6 @@ func (l *Loop) serveQueues() {
 			queue.credit = min(queue.credit, 0)
 		}
 	}
-}
-
-// prefetchRows lets the cache misses of the small reads from first on overlap, unless it has covered first already.
-func (l *Loop) prefetchRows(first *request) {
-	if first == nil || first.isPrefetched || first.next == nil || l.now.Sub(first.queuedTime) >= MaxRowWait {
-		return
-	}
-	planned, rowCount := l.plannedReads, 0
-	for r := first; r != nil && max(rowCount, len(planned)) < prefetchCount; r = r.next {
-		r.isPrefetched, rowCount = true, rowCount+1
-		if credential := r.getCredential(); credential != nil && r.readCount > 0 && !r.isBulk() {
-			if c := l.server.channels.findChannel(credential.GetChannelID()); c != nil {
-				planned = c.appendPlannedReads(planned, r)
-			}
-		}
-	}
-	l.evaluator.queries.Prefetch(planned)
-	clear(planned)
-	l.plannedReads = planned[:0]
-}
-
-// appendPlannedReads changes nothing in the channel, because the tag of r is not verified yet.
-func (c *Channel) appendPlannedReads(planned []evaluation.PlannedRead, r *request) []evaluation.PlannedRead {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for rest := r.content.Reads; len(rest) > 0 && len(planned) < prefetchCount; {
-		encoded, size := protowire.ConsumeBytes(rest)
-		session, query := wire.PeekRead(encoded)
-		if index, isOpen := c.sessions.findIndex(session); isOpen {
-			planned = append(planned, evaluation.PlannedRead{
-				Reader: c.sessions[index].reader, EncodedQuery: query, IncludesResult: r.row.IncludesResults,
-			})
-		}
-		rest = rest[size:]
-	}
-	return planned
 }
 
 // serveRequest returns the estimated cost.

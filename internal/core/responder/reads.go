@@ -245,7 +245,7 @@ func (r *request) evaluateReads(e *evaluator, now time.Time) error {
 	}
 	p, q := &r.reads, &e.request
 	q.Sequence, q.Epoch, q.Now, q.IncludesResult = r.sequence, r.epoch, now, r.row.IncludesResults
-	p.evaluator = e
+	q.IsRecorded, p.evaluator = r.updates.isStarted, e // An update repeats only authorized gets.
 	for isSelective := len(r.row.Selection) > 0; len(p.rest) > 0; p.index++ {
 		encoded, size := protowire.ConsumeBytes(p.rest)
 		if !isSelective || (len(p.selection) > 0 && int(p.selection[0]) == p.index) {
@@ -345,7 +345,7 @@ func (r *request) evaluateRead(e *evaluator, encoded []byte) (*evaluation.Outcom
 // computeAuditID combines the request's digest with the host key, because two hosts can send equal requests. It
 // requires a session on the channel, which follows the only change of the host key.
 func (r *request) computeAuditID() (id audit.RequestID) {
-	subtle.XORBytes(id[:], r.digest[:len(id)], r.channel.hostKey)
+	subtle.XORBytes(id[:], r.digest[:len(id)], r.channel.hostKeyStart[:])
 	return id
 }
 

@@ -295,7 +295,7 @@ func TestR5UpdatesFollowOnlyPreparedWritesOfTheKey(t *testing.T) {
 	require.Equal(t, first.Sequence+1+wire.MaxFrameUpdateCount, first.UpdateSequence)
 	require.Zero(t, request.buildRound(0).exchangeRow().UpdateSequence, "a round must not multiply the updates")
 
-	tokenCount := f.countOperatorTokens()
+	tokenCount, recordCount := f.countOperatorTokens(), len(f.auditedReads)
 	f.applyOperation(otherPut)
 	for index := range uint64(wire.MaxFrameUpdateCount) {
 		require.False(t, request.hasReply())
@@ -306,8 +306,23 @@ func TestR5UpdatesFollowOnlyPreparedWritesOfTheKey(t *testing.T) {
 		require.Equal(t, []int{0, 2}, update.indexes)
 		require.Equal(t, index == wire.MaxFrameUpdateCount-1, update.UpdateSequence == 0)
 	}
+	require.Len(t, f.auditedReads, recordCount, "the first answer has recorded the reads")
 	require.InDelta(t, tokenCount, f.countOperatorTokens(), 0.1)
 	f.requireIdle()
+}
+
+func TestDeniedUpdateIsAudited(t *testing.T) {
+	f := newFixture(t)
+	key, put := f.EnrollReader("reader"), servicetest.BuildPut([]byte("updated"))
+	host := f.link.connectHost(key)
+	grant := &wire.RemoveGrant{Namespace: servicetest.Namespace, Principal: key.Identity.ID}
+	removal := &wire.Operation{Kind: &wire.Operation_RemoveGrant{RemoveGrant: grant}}
+	f.PrepareOperations(put)
+	request := host.buildUpdatedRequest(buildGet(1))
+	require.NotZero(t, request.exchangeRow().UpdateSequence)
+	f.applyOperation(removal) // A view change has replaced the block.
+	require.True(t, request.takeReply().IsUpdate)
+	require.Len(t, f.auditedReads, 2)
 }
 
 func TestR5UpdateIsAuthorizedInItsOwnStateOrFails(t *testing.T) {

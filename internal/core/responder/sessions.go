@@ -34,6 +34,12 @@ type sessionEntry struct {
 type sessionTable []sessionEntry
 
 func (t sessionTable) findIndex(number uint32) (index int, isOpen bool) {
+	// A host numbers its sessions consecutively, so this finds those that are younger than any that it has closed.
+	if lastIndex := len(t) - 1; lastIndex >= 0 && t[lastIndex].number-number <= uint32(lastIndex) {
+		if index = lastIndex - int(t[lastIndex].number-number); t[index].number == number {
+			return index, true
+		}
+	}
 	return slices.BinarySearchFunc(t, number, func(entry sessionEntry, target uint32) int {
 		return cmp.Compare(entry.number, target)
 	})

@@ -210,8 +210,7 @@ func (f *Fleet) AdvanceLog() {
 		block.Digest[0], block.Time = byte(index), f.Now.Add(time.Second).UnixNano()
 		f.Serving.PreparedWrites.AddBlock(block, f.Serving.Epoch.MemberList, f.Now)
 	}
-	for range f.Serving.PreparedWrites.IterateWrittenKeys { //nolint:revive // Decoding a block belongs to its writes.
-	}
+	f.Serving.PreparedWrites.AppendWriters(nil, "", 0) // Decoding a block belongs to its writes.
 }
 
 // RevokeWorkloads revokes one workload of each company that has no grant, and so makes no data key stale.
