@@ -9,12 +9,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-const (
-	// batchResultBytes holds the result of nearly every get.
-	batchResultBytes = 20 << 10
-	// inlineIDBytes holds a typical SPIFFE ID.
-	inlineIDBytes = 80
-)
+// inlineIDBytes holds a typical SPIFFE ID.
+const inlineIDBytes = 80
 
 // Reader is the identity of one session, with what reads cache for it. It is safe for concurrent use.
 type Reader struct {
@@ -121,7 +117,7 @@ func (m *Machine) answerInBatch(
 		return err
 	}
 	if options.IncludesResult && batch.resultBuffer == nil {
-		batch.resultBuffer = make([]byte, batchResultBytes)
+		batch.resultBuffer = make([]byte, scratchBufferBytes)
 	}
 	state := batch.state
 	batch.hasLatestAdmissions = state.cache != nil // The latest access cache is valid for this state too.

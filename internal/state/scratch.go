@@ -3,8 +3,8 @@ package state
 import "github.com/rivenmoor/heptad/internal/wire"
 
 const (
-	// scratchBufferBytes fits a key's record, or a value of 4 KiB, with the key.
-	scratchBufferBytes = 6 << 10
+	// scratchBufferBytes fits a key's record, or a value of 16 KiB, with the key.
+	scratchBufferBytes = 20 << 10
 	// scratchCount covers a key's record and one earlier version or blob.
 	scratchCount = 2
 )

@@ -24,7 +24,7 @@ func (s *Server) buildRefusal(cause error) *wire.Refusal {
 }
 
 func (r *request) dropStatements() {
-	r.epoch, r.sequence, r.statements, r.results = nil, 0, reuseBuffer(r.statements), reuseBuffer(r.results)
+	r.epoch, r.sequence, r.statements, r.results = nil, 0, reuseBuffer(r.statements), nil
 	r.reads.refusals, r.write.signature = nil, nil
 }
 

@@ -63,6 +63,7 @@ type Loop struct {
 	takenEvents  []event
 	freeRequests []*request
 	answer       wire.AnswerRow
+	results      []byte
 	plannedReads []evaluation.PlannedRead
 }
 
@@ -178,7 +179,7 @@ func (l *Loop) releaseRequest(r *request) {
 	r.quota.Release(r.quotaAmount)
 	if len(l.freeRequests) < maxFreeRequestCount {
 		*r = request{
-			buffer: reuseBuffer(r.buffer), statements: reuseBuffer(r.statements), results: reuseBuffer(r.results),
+			buffer: reuseBuffer(r.buffer), statements: reuseBuffer(r.statements),
 			updates: updatePlan{pending: reuseBuffer(r.updates.pending), selection: r.updates.selection[:0]},
 		}
 		l.freeRequests = append(l.freeRequests, r)

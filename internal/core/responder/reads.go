@@ -100,9 +100,7 @@ func (l *Loop) startReads(r *request) {
 	}
 	err := evaluation.ErrNeedsBulk
 	if !r.isBulk() {
-		e := l.evaluator
-		e.request.AllowsBulk, e.request.AllowsDisk, e.maxCost = false, false, maxLoopCost
-		err = r.evaluateReads(e, l.now)
+		err = l.evaluateSmallReads(r)
 	}
 	switch {
 	case err == nil:
@@ -112,6 +110,21 @@ func (l *Loop) startReads(r *request) {
 	default:
 		r.passReadsOn(err, l.now)
 	}
+}
+
+// evaluateSmallReads collects the results in the loop's buffer. Unless it returns nil, r.results is a copy.
+func (l *Loop) evaluateSmallReads(r *request) error {
+	e := l.evaluator
+	e.request.AllowsBulk, e.request.AllowsDisk, e.maxCost = false, false, maxLoopCost
+	r.results = append(l.results[:0], r.results...)
+	err := r.evaluateReads(e, l.now)
+	if cap(r.results) > cap(l.results) && cap(r.results) <= 2*wire.FullAnswerBytes {
+		l.results = r.results
+	}
+	if err != nil {
+		r.results = append([]byte(nil), r.results...)
+	}
+	return err
 }
 
 // holdReads drops a partial answer, because the next evaluation may have another sequence number or epoch.

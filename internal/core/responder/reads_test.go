@@ -364,6 +364,16 @@ func TestPartialAnswerThatWaitsIsCharged(t *testing.T) {
 	f.requireIdle()
 }
 
+func TestPartialAnswerKeepsItsResultsWhileTheLoopAnswersOthers(t *testing.T) {
+	f := newFixture(t)
+	host := f.connectOperator()
+	host.buildRequest(classRead, repeatGet(8)...).exchangeRow() // The loop's buffer grows.
+	watches := &wire.Read{WatchReads: []*wire.WatchRead{{Session: 1, KeyOrPrefix: servicetest.Key}}}
+	waiting := host.buildRequest(classRead, buildGet(1), watches).queueRow()
+	host.buildRequest(classRead, &wire.Read{Session: 1, Query: wire.NewGetQuery(servicetest.Key+"-absent", 0)}).sendRow()
+	require.True(t, waiting.takeReply().hasValue(servicetest.Value))
+}
+
 func TestBulkReadThatIsHeldForHandOverWaitsForNextChange(t *testing.T) {
 	f := newFixture(t)
 	host, epoch, otherEpoch := f.connectOperator(), f.Node.Serving.Epoch, *f.Node.Serving.Epoch

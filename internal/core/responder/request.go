@@ -68,7 +68,7 @@ type request struct {
 	updates updatePlan
 	write   writeProgress
 
-	// These make the answer. epoch is that of the statements.
+	// These make the answer. epoch is that of the statements. results may be the loop's buffer until the answer is sent.
 	message             *wire.MemberMessage
 	rejection           wire.Rejection
 	epoch               *membership.Epoch
