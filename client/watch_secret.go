@@ -53,39 +53,64 @@ func (s *Session) WatchSecret(ctx context.Context, key string) (*SecretWatcher, 
 
 // Next returns what Get would: at once in the first call, and then whenever the key has changed since the last result.
 // ErrNotFound is such a result. After any other error nothing is lost, and the next call reads again. ErrDenied and
-// ErrClosed end the watch. Calls of Next must not overlap.
+// ErrClosed end the watch. Calls of Next and NextFunc must not overlap.
 func (w *SecretWatcher) Next(ctx context.Context) (Secret, error) {
 	if w.lastChange == nil && w.deniedErr == nil {
 		w.session.prefetchDataKeys(ctx, w.key, w.namespace)
 	}
 	for w.deniedErr == nil {
-		var secret Secret
-		var err error
-		value, watchErr := w.waitForValue(ctx)
-		if watchErr == nil {
-			watchErr = w.watch.RunRead(ctx, func(ctx context.Context) { secret, err = w.openValue(ctx, &value) })
-		}
-		if watchErr != nil {
-			return Secret{}, convertWatchError(watchErr, w.key)
-		}
-		if errors.Is(err, ErrDenied) {
-			w.deniedErr = err
-			w.Close()
-		}
-		if isResult := err == nil || (errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDataKey)); !isResult {
-			return Secret{}, err
-		}
-		w.watch.MarkRead(max(value.Sequence, secret.ChangeSequence))
-		if w.expiryTime = secret.DeletionTime; err != nil {
-			w.expiryTime = time.Time{}
-		}
-		change := secretChange{sequence: secret.ChangeSequence, index: secret.ChangeIndex, isFound: err == nil}
-		if w.lastChange == nil || *w.lastChange != change {
-			w.lastChange = &change
+		value, err := w.waitForValue(ctx)
+		if secret, isNew, err := w.applyValue(ctx, &value, err); isNew {
 			return secret, err
 		}
 	}
 	return Secret{}, w.deniedErr
+}
+
+// NextFunc is Next for a program with many watches. It returns at once, and later calls handle with the result in a new
+// goroutine. Until then the watch has no goroutine, unless its value has a DeletionTime. The end of ctx need not end
+// the wait, but Close does. handle may call NextFunc again.
+func (w *SecretWatcher) NextFunc(ctx context.Context, handle func(Secret, error)) {
+	if w.deniedErr != nil || !w.expiryTime.IsZero() {
+		go func() { handle(w.Next(ctx)) }()
+		return
+	}
+	if w.lastChange == nil {
+		w.session.prefetchDataKeys(ctx, w.key, w.namespace)
+	}
+	w.watch.NextValueFunc(func(value connpool.WatchedValue, err error) {
+		if secret, isNew, err := w.applyValue(ctx, &value, err); isNew {
+			handle(secret, err)
+		} else {
+			w.NextFunc(ctx, handle)
+		}
+	})
+}
+
+// applyValue takes the outcome of a wait. isNew is false if that only repeats the last result of Next.
+func (w *SecretWatcher) applyValue(
+	ctx context.Context, value *connpool.WatchedValue, watchErr error,
+) (secret Secret, isNew bool, err error) {
+	if watchErr == nil {
+		watchErr = w.watch.RunRead(ctx, func(ctx context.Context) { secret, err = w.openValue(ctx, value) })
+	}
+	if watchErr != nil {
+		return Secret{}, true, convertWatchError(watchErr, w.key)
+	}
+	if errors.Is(err, ErrDenied) {
+		w.deniedErr = err
+		w.Close()
+	}
+	if isResult := err == nil || (errors.Is(err, ErrNotFound) && !errors.Is(err, ErrDataKey)); !isResult {
+		return Secret{}, true, err
+	}
+	w.watch.MarkRead(max(value.Sequence, secret.ChangeSequence))
+	if w.expiryTime = secret.DeletionTime; err != nil {
+		w.expiryTime = time.Time{}
+	}
+	change := secretChange{sequence: secret.ChangeSequence, index: secret.ChangeIndex, isFound: err == nil}
+	isNew, w.lastChange = w.lastChange == nil || *w.lastChange != change, &change
+	return secret, isNew, err
 }
 
 // waitForValue also reads the key once the last value should have expired.

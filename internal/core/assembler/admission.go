@@ -191,7 +191,7 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 // hasRoom does not look at whom the request names, so that none for a slow member can block its class.
 func (r *request) hasRoom() bool {
 	g := r.gateway
-	return g.hasSpareCapacity(r.queue) &&
+	return r.hasSpareCapacity() &&
 		g.hasQuorumOfCreditors(func(l *link) bool { return l.windows[r.class].hasRoom() && !l.isBacklogged(r.class) })
 }
 

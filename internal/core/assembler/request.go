@@ -53,15 +53,15 @@ type request struct {
 	host      *Host
 
 	// These come from the host.
-	kind                 requestKind
-	class                wire.RequestClass
-	queue                queueIndex
-	number               uint64
-	digest, epochDigest  wire.Digest
-	content, credentials []byte
-	named, avoided       quorum.MemberSet
-	quorumSize           int
-	wantsAllResults      bool
+	kind                          requestKind
+	class                         wire.RequestClass
+	queue                         queueIndex
+	number                        uint64
+	digest, epochDigest           wire.Digest
+	content, credentials          []byte
+	named, avoided                quorum.MemberSet
+	quorumSize                    int
+	wantsAllResults, isRepetition bool
 	// isPlain reports small reads that wait for no block or worker, so their latency is that of the member.
 	isPlain, isAnonymous bool
 	// isSkippable reports reads without control. A member that misses anything else needs a repair, which costs more.
@@ -139,8 +139,9 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	if content.MinSequence != 0 && r.class != wire.RequestClass_REQUEST_CLASS_BULK {
 		r.class = classWaiting
 	}
+	r.isRepetition = header.IsRepetition
 	r.applyWaitLimit(header, content)
-	if r.queue = queueIndex(r.class); header.IsRepetition && r.class == wire.RequestClass_REQUEST_CLASS_READ {
+	if r.queue = queueIndex(r.class); r.isRepetition && r.class == wire.RequestClass_REQUEST_CLASS_READ {
 		r.queue = repeatedReads
 	}
 	r.isPlain = r.class == wire.RequestClass_REQUEST_CLASS_READ && readCount > 0

@@ -25,8 +25,8 @@ const (
 	minFirstReadShare         = 1.0 / 4
 	minFirstReadRate          = 16
 	congestedFirstReadDivisor = 4
-	// maxLoneRequestCount is what one host sends.
-	maxLoneRequestCount = 2
+	// maxLoneRequestCount is the bulk reads or the writes that one host sends at once.
+	maxLoneRequestCount = 4
 )
 
 // spareCapacity limits the bulk requests and the repeated reads to the rate that the first copies of small reads leave
@@ -53,9 +53,10 @@ func (a *admission) findSpare(queue queueIndex) *spareCapacity {
 	return nil
 }
 
-// hasSpareCapacity reports whether the queue's limit, if any, lets a request start now.
-func (g *Gateway) hasSpareCapacity(queue queueIndex) bool {
-	c := g.admission.findSpare(queue)
+// hasSpareCapacity reports whether the queue's limit, if any, lets the request start now.
+func (r *request) hasSpareCapacity() bool {
+	g := r.gateway
+	c := g.admission.findSpare(r.queue)
 	if c == nil {
 		return true
 	}
@@ -64,7 +65,7 @@ func (g *Gateway) hasSpareCapacity(queue queueIndex) bool {
 	}
 	c.credit = min(c.credit+c.rate*(g.now-c.creditTime).Seconds(), c.rate*windowInterval.Seconds())
 	c.creditTime = g.now
-	if c.credit < 0 && g.isLoneFirstRead(queue) {
+	if c.credit < 0 && r.isLone() {
 		c.credit = 0
 	}
 	return c.credit >= 0
@@ -97,10 +98,12 @@ func (g *Gateway) finishSpareInterval(c *spareCapacity) {
 	c.startTime, c.firstCopyCost, c.spareCost = g.now, 0, 0
 }
 
-// isLoneFirstRead reports first reads that are not part of a fleet's, and so need no credit.
-func (g *Gateway) isLoneFirstRead(queue queueIndex) bool {
-	return queue == queueIndex(classFirstReads) && g.admission.queues[queue].requestCount <= maxLoneRequestCount &&
-		!g.isOverloaded() && g.hasQuorumOfCreditors(func(l *link) bool { return l.windows[queue].openCost == 0 })
+// isLone reports a first copy that has next to no other in its queue, and none at the members. It needs no credit, so
+// that one host's bulk work runs at the members' speed although a slow machine looks saturated.
+func (r *request) isLone() bool {
+	g := r.gateway
+	return !r.isRepetition && g.admission.queues[r.queue].requestCount <= maxLoneRequestCount && !g.isOverloaded() &&
+		g.hasQuorumOfCreditors(func(l *link) bool { return l.windows[r.class].openCost == 0 })
 }
 
 // recordStart takes an admitted request.

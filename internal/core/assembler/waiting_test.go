@@ -71,3 +71,16 @@ func TestF5WaitIsBoundedInTimeAndPerHost(t *testing.T) {
 	require.Equal(t, len(sent), countEnded(sent))
 	require.Zero(t, n.gateway.admission.waiting)
 }
+
+func TestF3BulkWritesOfOneHostNeedNoCredit(t *testing.T) {
+	t.Parallel()
+	n := newWarmNetwork(t)
+	h := n.addHost()
+	n.gateway.admission.spare = spareCapacity{rate: minSpareRate, creditTime: n.gateway.now, startTime: n.gateway.now}
+	for range 5 {
+		content := &wire.RequestContent{Class: wire.RequestClass_REQUEST_CLASS_BULK, Write: make([]byte, 1<<20)}
+		sent := h.send(content, &wire.HostRequest{})
+		n.runFor(200 * ms)
+		require.NotZero(t, sent.latency)
+	}
+}

@@ -42,6 +42,29 @@ func (w *Watch) NextValue(ctx context.Context, isForced bool) (WatchedValue, err
 	})
 	w.set.mutex.Lock()
 	defer w.set.mutex.Unlock()
+	return w.endWait(value, err)
+}
+
+// NextValueFunc is NextValue without a waiting goroutine. It calls handle once, in a new one.
+func (w *Watch) NextValueFunc(handle func(WatchedValue, error)) {
+	w.set.lock()
+	defer w.set.unlock()
+	w.handleValue = handle
+	w.set.core.RequestValue(&w.core, false)
+	w.pollValue()
+}
+
+// pollValue ends the wait of NextValueFunc if that has an outcome. It requires watchSet.mutex.
+func (w *Watch) pollValue() {
+	if value, err := w.set.core.TakeValue(&w.core); value != nil || err != nil {
+		handle := w.handleValue
+		w.handleValue = nil
+		go handle(w.endWait(value, err))
+	}
+}
+
+// endWait converts the outcome of a wait for a value. It requires watchSet.mutex.
+func (w *Watch) endWait(value *watcher.Value, err error) (WatchedValue, error) {
 	if w.set.core.CancelValue(&w.core); err != nil {
 		return WatchedValue{}, err
 	}

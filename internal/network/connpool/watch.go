@@ -33,6 +33,8 @@ type Watch struct {
 	core watcher.Watch
 	// failRead is set during RunRead.
 	failRead func(error)
+	// handleValue is set while NextValueFunc waits.
+	handleValue func(WatchedValue, error)
 }
 
 // Watch starts to follow keyOrPrefix at from, or after every saved write if from is zero.
@@ -70,6 +72,10 @@ func (s *Session) addWatch(keyOrPrefix string, add func(*watcher.Watch) error) (
 
 // wake requires watchSet.mutex.
 func (w *Watch) wake() {
+	if w.handleValue != nil {
+		w.pollValue()
+		return
+	}
 	if w.failRead != nil {
 		if err := w.set.core.TakeError(&w.core); err != nil {
 			w.failRead(err)

@@ -212,7 +212,7 @@ var exchangeGuards = []guard{
 	},
 	{
 		"f3_repetitions_compete", "TestF3RepetitionsAndBulkRequestsGetOnlyTheSpareCapacity", "F3 violated",
-		forceTrue(assemblerPackage+"/admission.go", "g.hasSpareCapacity(r.queue)"),
+		forceTrue(assemblerPackage+"/admission.go", "r.hasSpareCapacity()"),
 	},
 	{
 		"f5_bulk_work_is_refused", "TestFleetStartsAndRepairsItsWatches", anyAssertion,

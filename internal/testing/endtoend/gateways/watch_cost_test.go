@@ -57,5 +57,42 @@ func TestH3WatchStartsWithOneReadAndCostsAKibibyte(t *testing.T) {
 	t.Logf("read_count=%d bytes_per_watch=%d", readCount, bytesPerWatch)
 	require.Less(t, int(readCount), watchCount*11/10)
 	require.LessOrEqual(t, bytesPerWatch, int64(1<<10))
-	runtime.KeepAlive(watchers)
+	t.Run("NextFunc", func(t *testing.T) { testNextFunc(t, session, watchers, initialBytes) })
+}
+
+// testNextFunc takes watchers of absent keys.
+func testNextFunc(t *testing.T, session *client.Session, watchers []*client.SecretWatcher, initialBytes int64) {
+	type result struct {
+		value string
+		err   error
+	}
+	ctx, results, goroutineCount := endtoend.NewContext(t), make(chan result, len(watchers)), runtime.NumGoroutine()
+	handle := func(secret client.Secret, err error) { results <- result{string(secret.Value), err} }
+	for _, watcher := range watchers {
+		watcher.NextFunc(ctx, handle)
+	}
+	require.Less(t, runtime.NumGoroutine(), goroutineCount+len(watchers)/10)
+	bytesPerWatch := (measureHeapBytes() - initialBytes) / int64(len(watchers))
+	t.Logf("bytes_per_watch=%d", bytesPerWatch)
+	require.LessOrEqual(t, bytesPerWatch, int64(1<<10))
+	receiveResult := func() result {
+		select {
+		case received := <-results:
+			return received
+		case <-ctx.Done():
+			return result{err: ctx.Err()}
+		}
+	}
+	for _, value := range []string{"first", "second"} {
+		endtoend.PutValue(t, session, fmt.Sprintf("org1/default/%032d", 7), []byte(value))
+		require.Equal(t, result{value: value}, receiveResult())
+		watchers[7].NextFunc(ctx, handle)
+	}
+	for _, watcher := range watchers {
+		watcher.Close()
+		require.ErrorIs(t, receiveResult().err, client.ErrClosed)
+	}
+	watchers[0].NextFunc(ctx, handle)
+	require.ErrorIs(t, receiveResult().err, client.ErrClosed)
+	require.Empty(t, results)
 }

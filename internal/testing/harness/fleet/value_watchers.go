@@ -8,37 +8,60 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
 )
 
-// followValue records the values that WatchSecret returns until ctx ends.
-func (p *process) followValue(ctx context.Context, session *client.Session, follower *watcher) {
-	var watch *client.SecretWatcher
-	if !p.retryWatchStep(ctx, func() (err error) {
-		watch, err = session.WatchSecret(ctx, p.plan.buildKeyName(follower.key))
+// valueFollower records the values that WatchSecret returns until ctx ends. It has no goroutine while it waits.
+type valueFollower struct {
+	*watcher
+	process *process
+	ctx     context.Context
+	watch   *client.SecretWatcher
+	// onEnd is called once the end is recorded.
+	onEnd func()
+}
+
+func (f *valueFollower) start(session *client.Session) {
+	if !f.process.retryWatchStep(f.ctx, func() (err error) {
+		f.watch, err = session.WatchSecret(f.ctx, f.process.plan.buildKeyName(f.key))
 		return err
 	}) {
+		f.onEnd()
 		return
 	}
-	defer watch.Close()
-	var secret client.Secret
-	receiveValue := func() (err error) {
-		secret, err = watch.Next(ctx)
+	context.AfterFunc(f.ctx, f.watch.Close)
+	f.watch.NextFunc(f.ctx, f.handleResult)
+}
+
+func (f *valueFollower) handleResult(secret client.Secret, err error) {
+	p, isFirstAttempt := f.process, true
+	hasValue := p.retryWatchStep(f.ctx, func() error {
+		if !isFirstAttempt {
+			secret, err = f.watch.Next(f.ctx)
+		}
+		isFirstAttempt = false
 		return err
-	}
-	for kind := history.WatchStarted; p.retryWatchStep(ctx, receiveValue); kind = history.WatchValueChanged {
-		event := history.WatchEvent{
-			Kind: kind, Position: history.Position{Sequence: secret.Sequence, Index: secret.Index},
-			Version: secret.Version, ValueVersion: secret.Version,
+	})
+	position := f.position.Load()
+	if !hasValue {
+		if position != nil {
+			p.recordWatchEnd(f.ctx, f.watcher, *position)
 		}
-		writeID, isValid := p.plan.dataset.IdentifyValue(secret.Value)
-		event.ValueWriteID, secret = writeID, client.Secret{}
-		p.recordWatchEvent(follower, event)
-		if !isValid {
-			event.Kind = history.WatchCorrupted
-			p.recordWatchEvent(follower, event)
-		}
+		f.onEnd()
+		return
 	}
-	if position := follower.position.Load(); position != nil {
-		p.recordWatchEnd(ctx, follower, *position)
+	event := history.WatchEvent{
+		Kind: history.WatchValueChanged, Position: history.Position{Sequence: secret.Sequence, Index: secret.Index},
+		Version: secret.Version, ValueVersion: secret.Version,
 	}
+	if position == nil {
+		event.Kind = history.WatchStarted
+	}
+	writeID, isValid := p.plan.dataset.IdentifyValue(secret.Value)
+	event.ValueWriteID = writeID
+	p.recordWatchEvent(f.watcher, event)
+	if !isValid {
+		event.Kind = history.WatchCorrupted
+		p.recordWatchEvent(f.watcher, event)
+	}
+	f.watch.NextFunc(f.ctx, f.handleResult)
 }
 
 func (p *process) recordWatchEvent(follower *watcher, event history.WatchEvent) {

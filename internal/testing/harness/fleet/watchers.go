@@ -53,7 +53,9 @@ func (h *host) adjustWatchers() {
 		if (h.index+len(h.watchers))%changeWatcherInterval == 1 {
 			h.watcherGroup.Go(func() { h.process.followChanges(ctx, session, added) })
 		} else {
-			h.watcherGroup.Go(func() { h.process.followValue(ctx, session, added) })
+			follower := &valueFollower{watcher: added, process: h.process, ctx: ctx, onEnd: h.watcherGroup.Done}
+			h.watcherGroup.Add(1)
+			go follower.start(session)
 		}
 	}
 	for _, removed := range h.watchers[expectedCount:] {
