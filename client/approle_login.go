@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -26,27 +25,54 @@ type AppRoleLogin struct {
 	PrivateKey ed25519.PrivateKey
 }
 
+// AcceptedSecretID describes a secret ID that an issuer has accepted, as it was before the login.
+type AcceptedSecretID struct {
+	// Role lacks RoleID.
+	Role AppRole
+	Info SecretIDInfo
+}
+
 // AppRoleCredential is the result of a login with a secret ID.
 type AppRoleCredential struct {
 	Credential Credential
-	// RoleName and TokenTTL are as in AppRole, and Metadata is that of the secret ID.
-	RoleName string
-	TokenTTL time.Duration
-	Metadata map[string]string
+	Accepted   AcceptedSecretID
+}
+
+func convertAccepted(response *approle.Response) AcceptedSecretID {
+	return AcceptedSecretID{Role: AppRole(getOrZero(response.Role)), Info: SecretIDInfo(getOrZero(response.SecretID))}
+}
+
+// CheckSecretID asks an issuer once whether loginConfig.AppRole can log in without spending a use, and returns nil if
+// the answer needs a login. It obtains no certificate, and so does not check for the workload's revocation: it is for a
+// server that has a session of that workload. Role.TokenMaxTTL is the lifetime that a certificate would have.
+func (c *Client) CheckSecretID(ctx context.Context, loginConfig LoginConfig) (*AcceptedSecretID, error) {
+	issuer, _, err := c.getLoginIssuer(loginConfig)
+	if err != nil {
+		return nil, err
+	}
+	call, err := loginConfig.AppRole.buildCall(nil)
+	if err != nil {
+		return nil, newInvalidError(err)
+	}
+	call.Request.Action = approle.ActionCheckLogin
+	response, _, err := issuer.CallAppRole(ctx, call)
+	if err != nil || response.Role == nil {
+		return nil, convertIssuerError(err)
+	}
+	accepted := convertAccepted(response)
+	accepted.Role.TokenMaxTTL = response.Lifetime
+	return &accepted, nil
 }
 
 // ObtainAppRoleCredential is ObtainCredential for a loginConfig with AppRole. A wrong, expired or spent secret ID
 // yields ErrDenied. After an error that does not match ErrRejected, one use may have been spent.
 func (c *Client) ObtainAppRoleCredential(ctx context.Context, loginConfig LoginConfig) (AppRoleCredential, error) {
 	login := loginConfig.AppRole
-	if login == nil || login.GetSecretID == nil {
-		return AppRoleCredential{}, fmt.Errorf("%w: AppRole or its GetSecretID is nil", ErrInvalid)
-	}
 	issuer, company, err := c.getLoginIssuer(loginConfig)
 	if err != nil {
 		return AppRoleCredential{}, err
 	}
-	privateKey := login.PrivateKey
+	privateKey := getOrZero(login).PrivateKey
 	if privateKey == nil {
 		privateKey, _ = generateKey()
 	} else if len(privateKey) != ed25519.PrivateKeySize {
@@ -74,15 +100,17 @@ func (c *Client) ObtainAppRoleCredential(ctx context.Context, loginConfig LoginC
 	if err != nil {
 		return AppRoleCredential{}, fmt.Errorf("log in at the issuer of %s: %w", company, err)
 	}
-	role := getOrZero(response.Role)
 	return AppRoleCredential{
 		Credential: Credential{PrivateKey: privateKey, Chain: certified.Chain.GetCertificates()},
-		RoleName:   role.Name, TokenTTL: role.TokenTTL, Metadata: getOrZero(response.SecretID).Metadata,
+		Accepted:   convertAccepted(response),
 	}, nil
 }
 
 // buildCall reads the secret ID. Its errors match no sentinel of this package.
 func (l *AppRoleLogin) buildCall(signer signature.Signer) (*issuerapi.AppRoleCall, error) {
+	if l == nil || l.GetSecretID == nil {
+		return nil, errors.New("LoginConfig.AppRole or its GetSecretID is nil")
+	}
 	secretID, err := l.GetSecretID()
 	if err != nil {
 		return nil, fmt.Errorf("read the secret ID: %s", err.Error())

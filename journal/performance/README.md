@@ -30,3 +30,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2342-memory-of-a-large-replica](2342-memory-of-a-large-replica.md) | A large replica's memory was mostly the collector's headroom |
 | [2403-independent-requests-at-full-size](2403-independent-requests-at-full-size.md) | Independent requests carry the full load without a collapse, but only 92% of reads are on time |
 | [2406-faults-at-full-size](2406-faults-at-full-size.md) | What each fault of `consortium` costs with 10,000 hosts |
+| [2701-cost-of-an-approle-login](2701-cost-of-an-approle-login.md) | An AppRole login reaches half of Vault's throughput; sharing a session halved its CPU time |

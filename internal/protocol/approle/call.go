@@ -16,6 +16,7 @@ type Action string
 // The actions.
 const (
 	ActionLogIn           Action = "log_in"
+	ActionCheckLogin      Action = "check_login"
 	ActionCreateRole      Action = "create_role"
 	ActionPutRole         Action = "put_role"
 	ActionDeleteRole      Action = "delete_role"
@@ -76,6 +77,7 @@ type Rule struct {
 // Rules has an entry for each action.
 var Rules = map[Action]Rule{
 	ActionLogIn:           {AccessAnonymous, "", true, fieldRoleID | fieldSecretID},
+	ActionCheckLogin:      {AccessAnonymous, "", false, fieldRoleID | fieldSecretID},
 	ActionCreateRole:      {AccessOperator, "", true, fieldRole},
 	ActionPutRole:         {AccessOperator, "", true, fieldRole},
 	ActionDeleteRole:      {AccessOperator, "", true, fieldRoleName},
@@ -169,6 +171,8 @@ type Response struct {
 	NextAfter      string        `json:"next_after,omitempty"`
 	// TotalCount is the number of unadopted secret IDs, of which Names has the first.
 	TotalCount int `json:"total_count,omitempty"`
+	// Lifetime is that of a login's certificate.
+	Lifetime time.Duration `json:"lifetime_ns,omitempty"`
 	// Time is that of a login, or the expiry of the token of an adoption.
 	Time time.Time `json:"time,omitzero"`
 }

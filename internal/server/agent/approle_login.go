@@ -29,31 +29,57 @@ func logInWithSecretID(c *call) error {
 	loginConfig.AppRole = &client.AppRoleLogin{
 		RoleID: roleID, Mount: strings.TrimSuffix(strings.TrimPrefix(c.request.URL.Path, "/v1/auth/"), "/login"),
 		GetSecretID: func() (string, error) { return secretID, nil },
-		PrivateKey:  signature.GenerateKey(rand.Reader), // All attempts share it, so that they spend one use.
 	}
 	// One role's logins share a provider's queue, because its adoption can wait for Vault.
 	source := loginSource{provider: "approle " + roleID, subject: secretID, credential: roleID + " " + secretID}
-	err := c.completeLogin(source, func() (*heldCertificate, tokenTerms, error) {
-		login, err := c.agent.host.ObtainAppRoleCredential(c.ctx, loginConfig)
+	var t *token
+	var secret string
+	err := c.runInLoginQueues(source, func() (err error) {
+		if t, secret, err = c.shareAppRoleSession(loginConfig); t == nil && err == nil {
+			t, secret, err = c.completeAppRoleLogin(loginConfig)
+		}
 		if errors.Is(err, client.ErrDenied) { // Vault's status for a wrong credential.
-			return nil, tokenTerms{}, newBadRequestError("%v", err)
+			return newBadRequestError("%v", err)
 		}
-		if err != nil {
-			return nil, tokenTerms{}, err
-		}
-		terms := tokenTerms{lifetime: cmp.Or(login.TokenTTL, defaultTokenLifetime), metadata: map[string]string{}}
-		maps.Copy(terms.metadata, login.Metadata)
-		terms.metadata["role_name"] = path.Base(login.RoleName)
-		certificate, err := newHeldCertificate(login.Credential, nil)
-		return certificate, terms, err
+		return err
 	})
+	if err == nil {
+		return c.sendLoginToken(t, secret)
+	}
 	if _, isResponse := errors.AsType[*statusError](
 		err,
-	); err != nil && !isResponse &&
+	); !isResponse &&
 		!errors.Is(err, client.ErrRejected) {
 		return newStatusError(http.StatusServiceUnavailable, "the login failed, and may have spent a use: %v", err)
 	}
 	return err
+}
+
+func buildAppRoleTerms(accepted client.AcceptedSecretID) tokenTerms {
+	terms := tokenTerms{lifetime: cmp.Or(accepted.Role.TokenTTL, defaultTokenLifetime), metadata: map[string]string{}}
+	maps.Copy(terms.metadata, accepted.Info.Metadata)
+	terms.metadata["role_name"] = path.Base(accepted.Role.Name)
+	return terms
+}
+
+// completeAppRoleLogin obtains a certificate, and returns a token as createLoginToken does.
+func (c *call) completeAppRoleLogin(loginConfig client.LoginConfig) (*token, string, error) {
+	if loginConfig.AppRole.PrivateKey == nil { // All attempts share it, so that they spend one use.
+		loginConfig.AppRole.PrivateKey = signature.GenerateKey(rand.Reader)
+	}
+	login, err := c.agent.host.ObtainAppRoleCredential(c.ctx, loginConfig)
+	if err != nil {
+		return nil, "", err
+	}
+	certificate, err := newHeldCertificate(login.Credential, nil)
+	if err != nil {
+		return nil, "", err
+	}
+	if c.agent.batchTokens == nil && login.Accepted.Info.RemainingUseCount == 0 {
+		c.agent.logins.recentRoles.Add(computeRoleDigest(loginConfig.AppRole),
+			recentRole{role: login.Accepted.Role, principal: buildPrincipalKey(certificate.identity)})
+	}
+	return c.createLoginToken(certificate, buildAppRoleTerms(login.Accepted))
 }
 
 // takeID returns a required role ID, secret ID or accessor. As in Vault, white space around it is ignored.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spiffe/go-spiffe/v2/svid/x509svid"
 
-	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 )
 
@@ -25,9 +24,16 @@ func listGroupPolicies(groups []string) []string {
 	return names
 }
 
-// listPolicyNames returns nominal policies: the grants of the session's identity decide what a token may do.
-func listPolicyNames(session *client.Session) []string {
-	groups, _ := session.ListGroups() // The session's certificate has been parsed before.
+// listPolicyNames returns nominal policies: the grants of the token's identity decide what it may do.
+func listPolicyNames(t *token) []string {
+	if t.policies != nil {
+		return t.policies
+	}
+	groups, _ := t.session.ListGroups() // The session's certificate has been parsed before.
+	return buildPolicyNames(groups)
+}
+
+func buildPolicyNames(groups []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(append(listGroupPolicies(groups), "default"))))
 }
 
@@ -59,7 +65,7 @@ func lookUpToken(c *call) error {
 	t := c.token
 	return c.sendData(map[string]any{
 		"id": getBearerToken(c.request), "accessor": t.accessor, "type": t.getType(), "display_name": c.session.GetID(),
-		"entity_id": "", "path": "auth/token/create", "policies": listPolicyNames(c.session),
+		"entity_id": "", "path": "auth/token/create", "policies": listPolicyNames(t),
 		"meta":          buildTokenMetadata(t),
 		"creation_time": t.creationTime.Unix(), "issue_time": t.creationTime.UTC(), "creation_ttl": int64(t.lifetime / time.Second),
 		"ttl": t.getRemainingSeconds(), "expire_time": t.expiryTime.Load(), "explicit_max_ttl": 0,
@@ -140,7 +146,7 @@ func buildTokenMetadata(t *token) map[string]string {
 }
 
 func (c *call) sendAuth(t *token, secret string) error {
-	tokenPolicies := listPolicyNames(t.session)
+	tokenPolicies := listPolicyNames(t)
 	auth := appendJSON(nil, map[string]any{
 		"client_token": secret, "accessor": t.accessor, "policies": tokenPolicies, "token_policies": tokenPolicies,
 		"metadata": buildTokenMetadata(t), "lease_duration": t.getRemainingSeconds(), "renewable": t.isRenewable,

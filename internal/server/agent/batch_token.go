@@ -99,9 +99,12 @@ func (b *batchTokens) openToken(secret string) (t *token, err error) {
 	return t, nil
 }
 
-// sendBatchToken answers a login or the creation of a token.
+// sendBatchToken answers the creation of a token.
 func (c *call) sendBatchToken(credential []byte, expiryTime time.Time) error {
-	secret := c.agent.batchTokens.issueToken(credential, expiryTime)
+	return c.sendBatchSecret(c.agent.batchTokens.issueToken(credential, expiryTime))
+}
+
+func (c *call) sendBatchSecret(secret string) error {
 	t, err := c.agent.batchTokens.openToken(secret)
 	if err != nil {
 		return err

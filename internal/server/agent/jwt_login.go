@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/base/retry"
@@ -70,6 +71,8 @@ type loginSet struct {
 	tokens                                   *tokenStore
 	shares                                   loginShares
 	workloadLimit                            int
+	// recentRoles is indexed by the results of computeRoleDigest.
+	recentRoles *lru.Cache[[sha256.Size]byte, recentRole]
 
 	mutex sync.Mutex
 	// byPrincipal is indexed by the results of buildPrincipalKey.
@@ -77,8 +80,10 @@ type loginSet struct {
 }
 
 func newLoginSet(tokens *tokenStore, workloadLimit int) *loginSet {
+	recentRoles, _ := lru.New[[sha256.Size]byte, recentRole](maxLoginWorkloadCount) // The capacity is positive.
 	return &loginSet{
-		queue: newAnonymousQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(newFairQueue, maxJWTLoginCount),
+		recentRoles: recentRoles,
+		queue:       newAnonymousQueue(maxConcurrentLoginCount), jwtQueues: newKeyedQueues(newFairQueue, maxJWTLoginCount),
 		subjectQueues: newKeyedQueues(newAnonymousQueue, maxSubjectLoginCount), providerQueues: newKeyedQueues(newAnonymousQueue, maxProviderLoginCount),
 		tokens: tokens, workloadLimit: workloadLimit, byPrincipal: map[string]*loginWorkload{},
 	}
@@ -102,10 +107,26 @@ func logInWithJWT(c *call) error {
 	if c.parameters.err != nil {
 		return c.parameters.err
 	}
-	return c.completeLogin(buildJWTSource(jwt), func() (*heldCertificate, tokenTerms, error) {
+	var t *token
+	var secret string
+	if err := c.runInLoginQueues(buildJWTSource(jwt), func() error {
 		certificate, err := c.obtainLoginCertificate(jwt, role)
-		return certificate, tokenTerms{lifetime: defaultTokenLifetime}, err
-	})
+		if err == nil {
+			t, secret, err = c.createLoginToken(certificate, tokenTerms{lifetime: defaultTokenLifetime})
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	return c.sendLoginToken(t, secret)
+}
+
+// sendLoginToken takes a result of createLoginToken.
+func (c *call) sendLoginToken(t *token, secret string) error {
+	if t == nil {
+		return c.sendBatchSecret(secret)
+	}
+	return c.sendAuth(t, secret)
 }
 
 // loginSource selects the queues of a login. Nothing in it is verified.
@@ -120,28 +141,8 @@ func buildJWTSource(jwt string) loginSource {
 type tokenTerms struct {
 	lifetime time.Duration
 	metadata map[string]string
-}
-
-// completeLogin answers with a token for the certificate that obtainCertificate returns.
-func (c *call) completeLogin(source loginSource, obtainCertificate func() (*heldCertificate, tokenTerms, error)) error {
-	var certificate *heldCertificate
-	var terms tokenTerms
-	var t *token
-	var secret string
-	if err := c.runInLoginQueues(source, func() (err error) {
-		certificate, terms, err = obtainCertificate()
-		if err == nil && c.agent.batchTokens == nil {
-			t, secret, err = c.createLoginToken(certificate, terms)
-		}
-		return err
-	}); err != nil {
-		return err
-	}
-	if c.agent.batchTokens != nil {
-		expiryTime := selectEarlierTime(time.Now().Add(terms.lifetime), certificate.identity.NotAfter)
-		return c.sendBatchToken(encodeLoginCredential(certificate.credential), expiryTime)
-	}
-	return c.sendAuth(t, secret)
+	// policies is as in token.
+	policies []string
 }
 
 // runInLoginQueues repeats run while no issuer can serve it. Between attempts it holds no permit, so logins
@@ -218,7 +219,13 @@ func buildPrincipalKey(identity pki.Identity) string {
 	return fmt.Sprint(identity.ID, identity.Groups, identity.OmittedGroups)
 }
 
+// createLoginToken returns only the secret of a batch token.
 func (c *call) createLoginToken(certificate *heldCertificate, terms tokenTerms) (t *token, secret string, err error) {
+	if batchTokens := c.agent.batchTokens; batchTokens != nil {
+		expiryTime := selectEarlierTime(time.Now().Add(terms.lifetime), certificate.identity.NotAfter)
+		return nil, batchTokens.issueToken(encodeLoginCredential(certificate.credential), expiryTime), nil
+	}
+	terms.policies = buildPolicyNames(certificate.identity.Groups)
 	principal := buildPrincipalKey(certificate.identity)
 	session, err := c.agent.openLoginSession(certificate.credential)
 	if err != nil {
@@ -295,9 +302,19 @@ func (s *loginSet) addToken(
 			w.removeOldestSession()
 		}
 	}
-	t = &token{workload: &w.workload, session: selected, maxExpiryTime: selectEarlierTime(own.GetExpiryTime(), selected.GetExpiryTime()), isRenewable: true}
-	t.metadata = terms.metadata
-	return t, s.tokens.addToken(t, terms.lifetime), nil
+	t, secret = s.addSessionToken(w, selected, own.GetExpiryTime(), terms)
+	return t, secret, nil
+}
+
+// addSessionToken needs the mutex.
+func (s *loginSet) addSessionToken(
+	w *loginWorkload, session *client.Session, maxExpiryTime time.Time, terms tokenTerms,
+) (t *token, secret string) {
+	t = &token{
+		workload: &w.workload, session: session, maxExpiryTime: selectEarlierTime(maxExpiryTime, session.GetExpiryTime()),
+		isRenewable: true, metadata: terms.metadata, policies: terms.policies,
+	}
+	return t, s.tokens.addToken(t, terms.lifetime)
 }
 
 func (w *loginWorkload) removeOldestSession() {

@@ -123,7 +123,8 @@ func (c *call) dispatchRequest() error {
 	}
 	route, maxBodyBytes := publicRoutes[path], maxAnonymousBodyBytes
 	roleRoute, isRolePath := c.findAppRoleRoute(path)
-	if route == nil && roleRoute == nil && isLoginPath(path) {
+	readsRole := roleRoute != nil && request.Method == http.MethodGet // A role can have the name login.
+	if route == nil && !readsRole && isLoginPath(path) {
 		route = loginRoute
 	}
 	if route == nil && !isRolePath && strings.HasPrefix(path, "auth/") && !isWithinPath(path, "auth/token") {

@@ -41,6 +41,8 @@ type token struct {
 	isRenewable   bool
 	// metadata is that of an AppRole's login, or nil.
 	metadata map[string]string
+	// policies, unless it is nil, is the result of listPolicyNames, which then need not parse the certificate.
+	policies []string
 	// lineage is nil unless this is a token file's token that has outlasted a certificate.
 	lineage atomic.Pointer[lineage]
 

@@ -37,7 +37,14 @@ func (e *execution) readCredentials(mount, roleID string) (result credentials, _
 	return result, errors.Join(roleErr, err)
 }
 
-// logIn takes one read for a secret ID without a limit of uses, and otherwise also spends one.
+func (c credentials) buildResponse(loginTime time.Time) approle.Response {
+	role := c.role.Role
+	role.RoleID = ""
+	return approle.Response{Role: &role, SecretID: &c.secret.value.SecretIDInfo, Time: loginTime}
+}
+
+// logIn takes one read for a secret ID without a limit of uses, and otherwise also spends one. A check accepts only the
+// former, and returns an empty response for any other.
 func (e *execution) logIn() (approle.Response, error) {
 	mount := cmp.Or(e.Mount, approle.DefaultMount)
 	var found credentials
@@ -56,6 +63,12 @@ func (e *execution) logIn() (approle.Response, error) {
 	}
 	if found.role == nil {
 		return approle.Response{}, errInvalidCredentials
+	}
+	if e.Action == approle.ActionCheckLogin {
+		if secret := found.secret.value; !e.isValid(secret, found.role) || secret.RemainingUseCount > 0 {
+			return approle.Response{}, nil
+		}
+		return found.buildResponse(time.Now().UTC()), nil
 	}
 	isCurrent := true
 	if secret := found.secret.value; secret != nil && secret.RemainingUseCount > 0 {
@@ -87,12 +100,11 @@ func (e *execution) planLogin(found credentials) (plan, error) {
 	if found.role == nil || !e.isValid(found.secret.value, found.role) {
 		return plan{}, errInvalidCredentials
 	}
-	role, secret, now := found.role.Role, *found.secret.value, time.Now().UTC()
-	if err := e.CheckRole(&role, now); err != nil {
+	secret, now := *found.secret.value, time.Now().UTC()
+	result := plan{response: found.buildResponse(now)}
+	if err := e.CheckRole(result.response.Role, now); err != nil {
 		return plan{}, err
 	}
-	role.RoleID = ""
-	result := plan{response: approle.Response{Role: &role, SecretID: &found.secret.value.SecretIDInfo, Time: now}}
 	switch secret.RemainingUseCount {
 	case 0:
 	case 1:

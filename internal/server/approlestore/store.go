@@ -112,7 +112,7 @@ var planners = map[approle.Action]func(*execution) (plan, error){
 // After any other error the request may have taken effect, and can be repeated.
 func (s *Store) Execute(ctx context.Context, call Call) (response approle.Response, err error) {
 	e := &execution{Store: s, Call: call, ctx: ctx}
-	if call.Action == approle.ActionLogIn {
+	if call.Action == approle.ActionLogIn || call.Action == approle.ActionCheckLogin {
 		response, err = e.logIn()
 	} else if err = e.loadHashKey(); err == nil {
 		response, err = e.commitOnce(func() (plan, error) { return planners[call.Action](e) })

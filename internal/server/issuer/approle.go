@@ -45,6 +45,12 @@ func (c *call) handleAppRoleCall(ctx context.Context, message *wire.AppRoleCall)
 	if request.Action == approle.ActionLogIn {
 		c.kind = "approle_login"
 		response, result.Chain, err = c.logInWithSecretID(ctx, storeCall, message.CertificateRequest)
+	} else if request.Action == approle.ActionCheckLogin {
+		c.kind = "approle_check"
+		if response, err = c.appRoles.executeCall(ctx, storeCall); err == nil && response.Role != nil {
+			response.Lifetime = c.computeAppRoleLifetime(response.Role)
+			c.recordAppRoleLogin("accepted a secret ID for an agent's existing session", response)
+		}
 	} else if err = c.authorizeAppRoleRequest(ctx, request); err == nil {
 		response, err = c.manageAppRoles(ctx, storeCall)
 	}
@@ -139,17 +145,25 @@ func (c *call) logInWithSecretID(
 	}
 	c.openSession(chain, identity) // Not before the spend, because a session obtains data keys.
 	c.queueRegistration(identity.ID)
-	c.isAuthenticated = true
-	c.logger.Info("workload logged in", "workload", response.Role.Workload, "groups", response.Role.Groups,
-		"role", response.Role.Name, "accessor", response.SecretID.Accessor)
+	c.recordAppRoleLogin("workload logged in", response)
 	return response, chain, nil
+}
+
+func (c *call) recordAppRoleLogin(message string, response approle.Response) {
+	c.isAuthenticated = true
+	c.logger.Info(message, "workload", response.Role.Workload, "groups", response.Role.Groups,
+		"role", response.Role.Name, "accessor", response.SecretID.Accessor)
+}
+
+func (c *call) computeAppRoleLifetime(role *approle.Role) time.Duration {
+	lifetime := cmp.Or(role.TokenMaxTTL, max(role.TokenTTL, defaultAppRoleLifetime))
+	return min(lifetime, c.settings.WorkloadCertificateLifetime.Duration)
 }
 
 func (c *call) certifyAppRoleLogin(
 	role *approle.Role, publicKey []byte, loginTime time.Time,
 ) (*wire.CertificateChain, error) {
-	lifetime := cmp.Or(role.TokenMaxTTL, max(role.TokenTTL, defaultAppRoleLifetime))
-	validity := pki.NewValidity(loginTime, min(lifetime, c.settings.WorkloadCertificateLifetime.Duration), c.clockSkew)
+	validity := pki.NewValidity(loginTime, c.computeAppRoleLifetime(role), c.clockSkew)
 	chain, err := c.authority.IssueLogin(role.Workload, publicKey, validity, role.Groups...)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)

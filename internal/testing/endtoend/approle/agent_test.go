@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -182,4 +183,62 @@ func (f *fixture) testBatchTokens(t *testing.T) {
 		"",
 	)
 	require.Equal(t, "spiffe://org1.example/batch", response.GetString(t, "data.meta.spiffe_id"))
+}
+
+// testSharedSessions checks that logins which need no certificate still see each change of the role and its secret IDs.
+func (f *fixture) testSharedSessions(t *testing.T) {
+	role := f.createRole(t, client.AppRole{Name: "shared"})
+	first := f.createSecretID(t, role, client.SecretIDOptions{})
+	second := f.createSecretID(t, role, client.SecretIDOptions{Metadata: map[string]string{"host": "b"}})
+	limited := f.createSecretID(t, role, client.SecretIDOptions{UseCount: new(int64(1))})
+	checkAfterLogin := func(secretID string, status int) agenttest.Response {
+		sendLogin(t, f.agent, 200, role.RoleID, first.Value)
+		return sendLogin(t, f.agent, status, role.RoleID, secretID)
+	}
+	require.Equal(t, "b", checkAfterLogin(second.Value, 200).GetString(t, "auth.metadata.host"))
+	log := agenttest.ReadFile(
+		t,
+		f.Companies[0].Issuers[0].LogPath,
+	) + agenttest.ReadFile(
+		t,
+		f.Companies[0].Issuers[1].LogPath,
+	)
+	require.Regexp(t, "existing session.*"+second.Info.Accessor, log)
+	checkAfterLogin("wrong", 400)
+	checkAfterLogin(limited.Value, 200)
+	checkAfterLogin(limited.Value, 400)
+
+	sendLogin(t, f.agent, 200, role.RoleID, first.Value)
+	role.Groups = []string{"vault/added"}
+	_, err := f.operator.PutAppRole(endtoend.NewContext(t), role)
+	require.NoError(t, err)
+	require.Equal(
+		t,
+		`["added","default"]`,
+		sendLogin(t, f.agent, 200, role.RoleID, first.Value).GetJSON(t, "auth.policies"),
+	)
+	_, err = f.operator.DestroyAccessor(endtoend.NewContext(t), role.Name, second.Info.Accessor)
+	require.NoError(t, err)
+	checkAfterLogin(second.Value, 400)
+
+	// A shorter lifetime applies although the session lasts longer.
+	sendLogin(t, f.agent, 200, role.RoleID, first.Value)
+	role.TokenMaxTTL = 10 * time.Minute
+	_, err = f.operator.PutAppRole(endtoend.NewContext(t), role)
+	require.NoError(t, err)
+	renewed := logIn(
+		t,
+		f.agent,
+		role.RoleID,
+		first.Value,
+	).Require(
+		t,
+		200,
+		"PUT",
+		"auth/token/renew-self",
+		`{"increment":"1h"}`,
+	)
+	seconds, err := strconv.Atoi(renewed.GetJSON(t, "auth.lease_duration"))
+	require.NoError(t, err)
+	require.LessOrEqual(t, seconds, 600)
 }

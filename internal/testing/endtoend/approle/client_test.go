@@ -115,7 +115,7 @@ func (f *fixture) testRevocation(t *testing.T) {
 	_, err := f.operator.RevokeWorkload(endtoend.NewContext(t), "spiffe://org1.example/revoked")
 	require.NoError(t, err)
 	token.Require(t, 403, "GET", "auth/token/lookup-self", "")
-	for _, secretID := range []string{limited.Value, unlimited.Value} {
+	for _, secretID := range []string{unlimited.Value, limited.Value} {
 		require.Contains(t, string(sendLogin(t, f.agent, 400, role.RoleID, secretID).Body), "revoked")
 	}
 

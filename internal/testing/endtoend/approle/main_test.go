@@ -64,6 +64,7 @@ func TestAppRoles(t *testing.T) {
 	t.Run("Roles", f.testRoles)
 	t.Run("Limits", f.testLimits)
 	t.Run("Revocation", f.testRevocation)
+	t.Run("SharedSessions", f.testSharedSessions)
 	t.Run("Sessions", f.testSessions)
 	t.Run("Commands", f.testCommands)
 	t.Run("Routes", f.testRoutes)

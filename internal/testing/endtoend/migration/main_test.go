@@ -34,6 +34,7 @@ type object = map[string]any
 type vaultServer struct {
 	agenttest.Caller
 	t    testing.TB
+	pid  int
 	stop func()
 }
 
@@ -47,7 +48,7 @@ func startVault(t testing.TB) *vaultServer {
 		"-dev-listen-address="+address)
 	command.Env = []string{"HOME=" + t.TempDir()}
 	require.NoError(t, command.Start())
-	v := &vaultServer{t: t, stop: func() {
+	v := &vaultServer{t: t, pid: command.Process.Pid, stop: func() {
 		cancel()
 		_ = command.Wait() // It was killed.
 	}}
