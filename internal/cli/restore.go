@@ -302,10 +302,10 @@ has not approved may omit --source, and its replica then fetches a snapshot. The
 		for member, statement := range restore.ListStatements(genesis.Restore) {
 			name := plan.Members.Members[member].Name
 			withdrawalLines += record.addStatement(name, statement)
-			if plan.NeedsConfirmations() && !statement.GetIsConfirmation() && !plan.Members.IsRemoved(member) {
+			if plan.HasStatements() && !statement.GetIsConfirmation() && !plan.Members.IsRemoved(member) {
 				record.Unconfirmed = append(record.Unconfirmed, name)
 			}
-			if plan.NeedsConfirmations() && plan.Members.Members[member].RemovalSequence > plan.Sequence {
+			if plan.HasStatements() && plan.Members.Members[member].RemovalSequence > plan.Sequence {
 				record.Removed = append(record.Removed, name)
 			}
 		}

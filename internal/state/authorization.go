@@ -46,7 +46,8 @@ func (r *recordReader) authorizeAccess(
 	case isOwner:
 		decision.permissions, decision.lastChange = permissionAll, namespace.record.CreatedSequence
 		return decision
-	case isUnconfirmed(namespace.ownerTrust): // The restore may have lost the removal of any grant (C5).
+	case isUnconfirmed(namespace.ownerTrust) && !namespace.ownerTrust.IsReset:
+		// An earlier release's restore kept the grants, and may have lost the removal of any.
 		return accessDecision{code: wire.Code_CODE_DENIED, lastChange: namespace.ownerTrust.ChangeSequence}
 	}
 	// An expiry has no sequence number of its own, so a denial's last change also covers what can have allowed access.

@@ -159,6 +159,9 @@ func (e *executor) executePublishWrappingKeys(publish *wire.PublishWrappingKeys)
 	if issuerKey != nil && company.GetIsIssuerKeyUnconfirmed() {
 		e.updateSignerCompany(func(record *wire.CompanyRecord) { record.IsIssuerKeyUnconfirmed = false })
 	}
+	if issuerKey != nil && recoveryKey != nil {
+		e.completeReset()
+	}
 	return wire.Code_CODE_OK
 }
 
@@ -168,7 +171,20 @@ func (e *executor) admitWrappingKey(key, current *wire.WrappingKey, role pki.Rol
 		return nil, true
 	}
 	admitted, identity := e.verifyWrappingKey(e.members, e.signer.Member, key, role)
-	return admitted, admitted != nil && e.findRevocation(identity) == 0 && (!e.rules.Has(rules.OrderedWrappingKeys) || canReplaceWrappingKey(key, identity, current))
+	if admitted == nil {
+		return nil, false
+	}
+	company, isRevoked := e.getCompanyName(e.signer.Member), e.findRevocation(identity) != 0
+	if e.loadCompany(company).GetRestoredTrust().GetIsReset() {
+		if role == pki.RoleRecovery { // It is offline with the root, so an operator may publish the earlier one again.
+			isRevoked = e.hasRevokedFingerprint(company, identity.Fingerprints)
+		}
+		if current != nil { // The lost history may have replaced the root, and a date under another one proves nothing.
+			current, _ = e.verifyWrappingKey(e.members, e.signer.Member, current, role)
+		}
+	}
+	isOrdered := !e.rules.Has(rules.OrderedWrappingKeys) || canReplaceWrappingKey(key, identity, current)
+	return admitted, !isRevoked && isOrdered
 }
 
 // canReplaceWrappingKey requires a key that the offline root has certified, and no earlier than current. A published

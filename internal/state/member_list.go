@@ -67,6 +67,7 @@ func (e *executor) prepareStep(record *wire.MembershipRecord, step *wire.MemberL
 		if entry != nil {
 			installEntry()
 			e.admitCandidateReplica(next.FindMember(entry.Member.Name), true)
+			e.extendReset(entry.Member.Name)
 		}
 	}, wire.Code_CODE_OK
 }

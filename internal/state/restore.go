@@ -64,9 +64,12 @@ func ApplyRestore(store mvcc.Store, genesis *membership.Genesis) error {
 		})
 	}
 	escrowtable.DeleteRequests(escrowStore{&e.recordReader, e.writes})
-	if restore.Plan.NeedsConfirmations() {
+	switch {
+	case restore.Plan.ResetsAccess():
+		e.resetAccess(restore, summary.Epoch)
+	case restore.Plan.HasStatements():
 		e.restoreTrust(restore, summary.Epoch)
-	} else {
+	default:
 		e.restoreReleasedTrust(restore, summary)
 	}
 	if e.err != nil {

@@ -15,7 +15,8 @@ import (
 // noDescribedAuthority is a DescribedNotBeforeS that matches no CA. Zero would admit every CA.
 const noDescribedAuthority = -1
 
-// isUnconfirmed reports whether a company's root has yet to confirm the last restore. trust is nil without one.
+// isUnconfirmed reports whether a company has yet to publish its wrapping keys after the last restore, or before
+// protocol version 3 to confirm that restore. trust is nil without one.
 func isUnconfirmed(trust *wire.RestoredTrust) bool { return trust != nil && !trust.IsConfirmed }
 
 // findRestoreExclusion returns a positive sequence number if the last restore does not admit identity (C5).
@@ -39,13 +40,15 @@ func (r *recordReader) isAuthorityExcluded(member int, authority *wire.MemberAut
 // isUntrustedEarlierCertificate reports whether identity rests on a certificate from before the restore, for which its
 // root has not confirmed. A stolen CA can give a leaf any date, so the date that counts is the one that the root signed.
 func isUntrustedEarlierCertificate(trust *wire.RestoredTrust, identity *membership.Identity) bool {
-	isReplica := isReplicaRole(identity.Role)
+	isReplica, admitsEarlierClients := isReplicaRole(identity.Role), trust.IsConfirmed && !trust.IsReset
 	switch {
 	case identity.RootSigned == nil || trust.IsUnchanged: // The former is an ID without certificates.
 		return false
+	case trust.IsReset && isRootSignatureLater(trust, identity):
+		return false
 	case isSignedByRoot(identity):
 		isApprovedKey := isReplica && trust.IsApprover
-		return !isApprovedKey && !trust.IsConfirmed && !isRootSignatureLater(trust, identity)
+		return !isApprovedKey && !admitsEarlierClients && !isRootSignatureLater(trust, identity)
 	case identity.Role == pki.RoleReplicaSigning && identity.NotBefore.Unix() < trust.RestoredAtS-trust.ClockSkewS:
 		return true // The lost history may have retired this key.
 	case isReplica:
@@ -55,7 +58,7 @@ func isUntrustedEarlierCertificate(trust *wire.RestoredTrust, identity *membersh
 	case identity.Role == pki.RoleIssuer: // An approver's replica needs its issuer, and the cluster needs that replica.
 		return !hasAuthority(trust, identity.RootSigned.Fingerprint)
 	default:
-		return !trust.IsConfirmed || !hasAuthority(trust, identity.RootSigned.Fingerprint)
+		return !admitsEarlierClients || !hasAuthority(trust, identity.RootSigned.Fingerprint)
 	}
 }
 
@@ -141,7 +144,7 @@ func (e *executor) admitCandidateReplica(member int, isDescribed bool) {
 	company := e.getCompanyName(member)
 	current := e.loadCompany(company)
 	if !e.rules.Has(rules.UnconfirmedReturns) || !e.members.IsCandidate(member) ||
-		!isUnconfirmed(current.GetRestoredTrust()) {
+		!isUnconfirmed(current.GetRestoredTrust()) || current.RestoredTrust.IsReset {
 		return
 	}
 	var notBeforeS int64 = noDescribedAuthority

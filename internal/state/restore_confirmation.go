@@ -14,10 +14,12 @@ func hasListPermission(change *wire.TrustChange) bool {
 	return permission(change.Permissions)&permissionList != 0
 }
 
-// executeConfirmTrust applies a statement of the signer's root, as the restore applies one in an approval (C5).
+// executeConfirmTrust applies a statement of the signer's root, as the restore applies one in an approval. It is
+// frozen: only protocol versions 1 and 2 have confirmations.
 func (e *executor) executeConfirmTrust(confirm *wire.ConfirmTrust) wire.Code {
 	member, company := e.signer.Member, e.getCompanyName(e.signer.Member)
-	if !e.rules.Has(rules.ConfirmedRestore) || e.loadCompany(company).GetRestoredTrust() == nil {
+	hasConfirmations := e.rules.Has(rules.ConfirmedRestore) && !e.rules.Has(rules.ProtocolVersion3)
+	if !hasConfirmations || e.loadCompany(company).GetRestoredTrust() == nil {
 		return wire.Code_CODE_INVALID
 	}
 	e.writes.workCount += rootSignatureWork
@@ -30,7 +32,7 @@ func (e *executor) executeConfirmTrust(confirm *wire.ConfirmTrust) wire.Code {
 		!restore.IsValidConfirmation(company, statement) {
 		return wire.Code_CODE_INVALID
 	}
-	if !e.rules.Has(rules.ProtocolVersion3) && slices.ContainsFunc(statement.Changes, hasListPermission) {
+	if slices.ContainsFunc(statement.Changes, hasListPermission) {
 		return wire.Code_CODE_INVALID
 	}
 	wasConfirmed := !isUnconfirmed(e.loadCompany(company).GetRestoredTrust())

@@ -14,6 +14,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// Except for restoreReplicas and the functions on a scope's record, this file is frozen. It applies the plans and the
+// confirmations of rules revisions 3 and 4, which must keep their state digests.
+
 var (
 	cutoffRoles = map[wire.TrustKind]pki.Role{
 		wire.TrustKind_TRUST_KIND_WORKLOAD_CUTOFF: pki.RoleWorkload,
@@ -60,14 +63,7 @@ func (e *executor) restoreTrust(approved *membership.Restore, previous *membersh
 		e.applyCompanyOutcome(entry.Name, outcome)
 		e.admitCandidateReplica(member, false)
 	}
-	// A signer's record does not say which CA has certified it, so each must send its chain again.
-	e.scanRange([]byte{tableSigner}, []byte{tableSigner + 1}, func(key, value []byte) bool {
-		if record := (&wire.SignerRecord{}); !isRestoreGuard(key) && e.decodeRecord(key, value, record) {
-			e.writes.deleteKey(key)
-			e.addSignerUsage(record.Company, -int64(computeRecordBytes(record.Id)))
-		}
-		return true
-	})
+	e.deleteSigners()
 }
 
 // holdReturnedGrants stores the holds of a removed owner on the grants of the members in returns. It ignores the other

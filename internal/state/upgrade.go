@@ -38,6 +38,9 @@ func (e *executor) upgradeRecords() {
 		e.saveRestoreGuard()
 		e.head.GranteeIndexCursor = []byte{tableNamespace}
 	}
+	if previous < rules.Revision5 && e.rules >= rules.Revision5 {
+		e.resetUnconfirmedCompanies()
+	}
 }
 
 // removePrivilegedSigners makes each signer under a CA, other than a workload, send its chain again. Any CA could

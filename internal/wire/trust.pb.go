@@ -546,8 +546,11 @@ type RestoredTrust struct {
 	HeldOperatorsBeforeS int64                  `protobuf:"varint,9,opt,name=held_operators_before_s,json=heldOperatorsBeforeS,proto3" json:"held_operators_before_s,omitempty"`
 	IsUnchanged          bool                   `protobuf:"varint,10,opt,name=is_unchanged,json=isUnchanged,proto3" json:"is_unchanged,omitempty"`                             // The company has stayed removed since the source, so its earlier CAs need no naming.
 	DescribedNotBeforeS  int64                  `protobuf:"varint,11,opt,name=described_not_before_s,json=describedNotBeforeS,proto3" json:"described_not_before_s,omitempty"` // See AuthorityLimit. If it is zero, any CA certifies a candidate's replica.
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From protocol version 3: no confirmation admits an earlier certificate, and is_confirmed means that the company has
+	// published its wrapping keys.
+	IsReset       bool `protobuf:"varint,12,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoredTrust) Reset() {
@@ -655,6 +658,13 @@ func (x *RestoredTrust) GetDescribedNotBeforeS() int64 {
 		return x.DescribedNotBeforeS
 	}
 	return 0
+}
+
+func (x *RestoredTrust) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
+	}
+	return false
 }
 
 // RootSigned describes the certificate of a chain that the root has signed: a CA, or else the leaf.
@@ -801,7 +811,7 @@ const file_heptad_v1_trust_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\v2\x16.heptad.v1.TrustChangeR\x05after\"T\n" +
 	"\bHoldList\x12%\n" +
 	"\x05holds\x18\x01 \x03(\v2\x0f.heptad.v1.HoldR\x05holds\x12!\n" +
-	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xc7\x03\n" +
+	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\"\xe2\x03\n" +
 	"\rRestoredTrust\x12'\n" +
 	"\x0fchange_sequence\x18\x01 \x01(\x04R\x0echangeSequence\x12!\n" +
 	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -816,7 +826,8 @@ const file_heptad_v1_trust_proto_rawDesc = "" +
 	"\x17held_operators_before_s\x18\t \x01(\x03R\x14heldOperatorsBeforeS\x12!\n" +
 	"\fis_unchanged\x18\n" +
 	" \x01(\bR\visUnchanged\x123\n" +
-	"\x16described_not_before_s\x18\v \x01(\x03R\x13describedNotBeforeS\"P\n" +
+	"\x16described_not_before_s\x18\v \x01(\x03R\x13describedNotBeforeS\x12\x19\n" +
+	"\bis_reset\x18\f \x01(\bR\aisReset\"P\n" +
 	"\n" +
 	"RootSigned\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12 \n" +

@@ -179,6 +179,7 @@ func (m *RestoredTrust) CloneVT() *RestoredTrust {
 	r.HeldOperatorsBeforeS = m.HeldOperatorsBeforeS
 	r.IsUnchanged = m.IsUnchanged
 	r.DescribedNotBeforeS = m.DescribedNotBeforeS
+	r.IsReset = m.IsReset
 	if rhs := m.Authorities; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -479,6 +480,9 @@ func (this *RestoredTrust) EqualVT(that *RestoredTrust) bool {
 		return false
 	}
 	if this.DescribedNotBeforeS != that.DescribedNotBeforeS {
+		return false
+	}
+	if this.IsReset != that.IsReset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -935,6 +939,16 @@ func (m *RestoredTrust) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReset {
+		i--
+		if m.IsReset {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.DescribedNotBeforeS != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DescribedNotBeforeS))
 		i--
@@ -1296,6 +1310,9 @@ func (m *RestoredTrust) SizeVT() (n int) {
 	}
 	if m.DescribedNotBeforeS != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DescribedNotBeforeS))
+	}
+	if m.IsReset {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2461,6 +2478,26 @@ func (m *RestoredTrust) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReset", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReset = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3837,6 +3874,26 @@ func (m *RestoredTrust) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReset", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReset = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

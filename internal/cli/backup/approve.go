@@ -52,7 +52,7 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 	if err := checkPlanTime(time.Unix(0, plan.TimeNs), now, c.genesis); err != nil {
 		return nil, err
 	}
-	if !plan.NeedsConfirmations() {
+	if !plan.HasStatements() {
 		return nil, fmt.Errorf("%w: an earlier release wrote the plan, which would lose withdrawals of trust: write a new plan", membership.ErrInvalidRestore)
 	}
 	if c.hasMissedRestore(plan) {

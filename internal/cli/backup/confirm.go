@@ -54,7 +54,7 @@ type ConfirmOptions struct {
 
 // NewConfirmer signs a new operator, which exists only in memory, with the root at rootPath.
 func (c *Company) NewConfirmer(rootPath string, now time.Time) (*Confirmer, error) {
-	if c.genesis.Restore == nil || !c.genesis.Restore.Plan.NeedsConfirmations() {
+	if c.genesis.Restore == nil || !c.genesis.Restore.Plan.HasStatements() {
 		return nil, fmt.Errorf("%w: %s is of no restore that needs a confirmation; `heptad restore apply` comes first",
 			provisioning.ErrInvalidOptions, c.replica.GenesisFile)
 	}

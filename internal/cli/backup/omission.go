@@ -42,7 +42,7 @@ func (c *Company) findOwnApproval(approved *membership.Restore) *wire.RestoreApp
 
 // awaitsConfirmation reports whether the company's later confirmation can carry change.
 func (c *Company) awaitsConfirmation(approved *membership.Restore, change *wire.TrustChange) bool {
-	return approved.Plan.NeedsConfirmations() && !c.findOwnApproval(approved).GetStatement().GetIsConfirmation() &&
+	return approved.Plan.HasStatements() && !c.findOwnApproval(approved).GetStatement().GetIsConfirmation() &&
 		change.Company == c.replica.Company && (restore.IsRevocation(change) || restore.IsAccessWithdrawal(change))
 }
 

@@ -65,8 +65,11 @@ func (p *RestorePlan) GetNumberFloor() uint64 {
 // KeepsWithdrawals reports whether the restore applies more of the approvals' withdrawals of trust than revocations.
 func (p *RestorePlan) KeepsWithdrawals() bool { return p.GetRules().Has(rules.RestoredWithdrawals) }
 
-// NeedsConfirmations reports whether each approval has a statement, and a company no access until its root confirms.
-func (p *RestorePlan) NeedsConfirmations() bool { return p.GetRules().Has(rules.ConfirmedRestore) }
+// HasStatements reports whether each approval has a wire.TrustStatement.
+func (p *RestorePlan) HasStatements() bool { return p.GetRules().Has(rules.ConfirmedRestore) }
+
+// ResetsAccess reports whether the restore ends all access (C5). Only earlier releases write other plans.
+func (p *RestorePlan) ResetsAccess() bool { return p.GetRules().Has(rules.ProtocolVersion3) }
 
 // GetRules returns the revision of the build that wrote the plan. Every build derives the same first state under it.
 func (p *RestorePlan) GetRules() rules.Revision { return rules.Revision(p.RulesRevision) }
@@ -138,9 +141,12 @@ func (p *RestorePlan) VerifyApproval(encoded []byte) (member int, body *wire.Res
 	if !p.Members.IsSignedByRoot(member, p.buildApprovalBytes(approval.Body), approval.Signature) {
 		return 0, nil, fmt.Errorf("%w: the root of %s has not signed this approval for plan %s", ErrInvalidRestore, body.Company, p.Digest)
 	}
-	if p.NeedsConfirmations() {
+	if p.HasStatements() {
 		if err := p.Members.CheckStatement(body.Statement); err != nil {
 			return 0, nil, fmt.Errorf("approver %s: %w", body.Company, err)
+		}
+		if p.ResetsAccess() && slices.ContainsFunc(body.Statement.Changes, isOtherThanLift) {
+			return 0, nil, fmt.Errorf("%w: approver %s states more than lifted suspensions", ErrInvalidRestore, body.Company)
 		}
 		return member, body, nil
 	}
@@ -152,6 +158,10 @@ func (p *RestorePlan) VerifyApproval(encoded []byte) (member int, body *wire.Res
 		return 0, nil, fmt.Errorf("%w: approver %s lists %d wrapping keys, limit %d", ErrInvalidRestore, body.Company, len(body.WrappingKeys), maxKnownWrappingKeyCount)
 	}
 	return member, body, nil
+}
+
+func isOtherThanLift(change *wire.TrustChange) bool {
+	return change.Kind != wire.TrustKind_TRUST_KIND_SUSPENSION || change.Basis != wire.TrustBasis_TRUST_BASIS_CLEARED
 }
 
 func (p *RestorePlan) isRevocable(revocation *wire.KnownRevocation) bool {

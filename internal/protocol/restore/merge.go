@@ -128,7 +128,7 @@ func ListStatements(approved *membership.Restore) []*wire.TrustStatement {
 	statements := make([]*wire.TrustStatement, len(approved.Approvals))
 	for member, approval := range approved.Approvals {
 		statements[member] = approval.GetStatement()
-		if approval != nil && !approved.Plan.NeedsConfirmations() {
+		if approval != nil && !approved.Plan.HasStatements() {
 			statements[member] = convertReleasedApproval(approved.Plan, approval)
 		}
 	}
@@ -143,4 +143,11 @@ func ComputeRestoreTime(members *membership.MemberList, statements []*wire.Trust
 		times[member] = uint64(max(statement.GetTimeS(), 0))
 	}
 	return int64(members.SelectConfirmedValue(times))
+}
+
+// ComputeResetTime returns the Unix time up to which a restore that resets access admits nothing that the member's root
+// has signed. It includes the time of the member's own approval, because that clock has dated its certificates.
+func ComputeResetTime(approved *membership.Restore, member int) int64 {
+	statements := ListStatements(approved)
+	return max(ComputeRestoreTime(approved.Plan.Members, statements), statements[member].GetTimeS())
 }
