@@ -83,8 +83,6 @@ type Client struct {
 	dataKeys *dataKeyCache
 	// abandonCallbacks ends the pool's wait for OnTrustChange.
 	abandonCallbacks context.CancelFunc
-	// journalCalls counts the withdrawals of trust that are on their way to the issuers.
-	journalCalls sync.WaitGroup
 
 	mutex    sync.Mutex
 	sessions map[*Session]struct{} // Nil after Close.
@@ -163,7 +161,6 @@ func (c *Client) Close() error {
 	for _, session := range sessions {
 		session.renewer.waitForRenewal(deadline)
 	}
-	c.journalCalls.Wait()
 	for _, issuer := range issuers {
 		issuer.Close()
 	}

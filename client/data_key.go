@@ -323,7 +323,7 @@ func (t *Trust) buildInstall(record *wire.Namespace, name issuerapi.DataKeyName,
 	}
 	if !isDecryptable {
 		return nil, fmt.Errorf("%w: %s would get no wrap of a new data key, because it is removed or has yet to run "+
-			"`heptad restore confirm`", ErrDenied, owner.Company)
+			"`heptad company publish-keys` after a restore", ErrDenied, owner.Company)
 	}
 	return install, nil
 }

@@ -23,5 +23,5 @@ func TestInstallWithoutWrapOfOwnerIsNotBuilt(t *testing.T) {
 	name := issuerapi.DataKeyName{Namespace: "org1/default", Version: 1}
 	_, err = trust.buildInstall(&wire.Namespace{OriginClusterId: genesis.ClusterID[:]}, name, key)
 	require.ErrorIs(t, err, ErrDenied)
-	require.ErrorContains(t, err, "heptad restore confirm")
+	require.ErrorContains(t, err, "heptad company publish-keys")
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -106,11 +105,7 @@ func (s *Session) sendSuspend(ctx context.Context, company string, isLift bool) 
 	}
 	suspend := &wire.Suspend{Member: uint32(member), IsLift: isLift, DecisionCounter: answer.Result.GetMembership().GetDecisionCounter()}
 	command := &wire.MembershipCommand{Kind: &wire.MembershipCommand_Suspend{Suspend: suspend}}
-	approval, err := s.sendCommand(ctx, company, command)
-	if !isLift && (approval.IsDecided || err != nil) {
-		s.journalWithdrawals([]*wire.TrustChange{restore.BuildSuspension(s.company, company)}, approval.Sequence, err)
-	}
-	return approval, err
+	return s.sendCommand(ctx, company, command)
 }
 
 func (s *Session) sendCommand(ctx context.Context, company string, command *wire.MembershipCommand) (Approval, error) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -45,7 +44,6 @@ func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 		return nil, errors.Join(err, client.Close())
 	}
 	session.ownsClient = true
-	session.unjournaledPath = config.BuildUnjournaledPath(filepath.Dir(configPath), trust.clusterID)
 	return session, nil
 }
 

@@ -22,8 +22,7 @@ func (s *Session) RevokeWorkloadsIssuedBefore(ctx context.Context, cutoff time.T
 
 // RevokeOperatorsIssuedBefore is RevokeWorkloadsIssuedBefore for the operators that a root has created before cutoff.
 // It returns ErrDenied if cutoff covers the session's own certificate, or under protocol version 2 if an issuer has
-// renewed that. It does not cover the operator of `heptad restore confirm`, which exists only in that command's memory
-// and expires after 24 hours.
+// renewed that.
 func (s *Session) RevokeOperatorsIssuedBefore(ctx context.Context, cutoff time.Time) (WriteResult, error) {
 	// The cluster compares the NotBefore of an operator's first certificate, which a root has backdated.
 	beforeS := max(1, roundUpToSeconds(cutoff.Add(-restore.RootBackdating)))

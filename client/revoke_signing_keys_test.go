@@ -8,7 +8,6 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestRevokedAuthorityLeavesNoSigningKeyInTheEpoch(t *testing.T) {
@@ -48,20 +47,4 @@ func TestOperatorThatRevokesItsOwnAuthorityLearnsOfRemainingKeys(t *testing.T) {
 	_, err := operator.RevokeCertificate(c.ctx, company.Issuer.Certificate)
 	require.ErrorIs(t, err, client.ErrOutcomeUnknown)
 	require.ErrorContains(t, err, "may still vote")
-}
-
-func TestConfirmationRevokesSigningKeysThatItExcludes(t *testing.T) {
-	const named, revoked = wire.TrustKind_TRUST_KIND_AUTHORITY, wire.TrustKind_TRUST_KIND_REVOKED_CERTIFICATE
-	for name, kinds := range map[string][]wire.TrustKind{"unnamed": nil, "named": {named}, "revoked": {named, revoked}} {
-		t.Run(name, func(t *testing.T) {
-			c, statement := startCluster(t), &wire.TrustStatement{}
-			for _, kind := range kinds {
-				change := c.Companies[0].AttestAuthority()
-				change.Kind, statement.Changes = kind, append(statement.Changes, change)
-			}
-			require.NoError(t, c.openOperator(0).RevokeUnconfirmedKeys(c.ctx, wire.Encode(statement)))
-			keys := c.Machine.GetHead().Epoch.GetMemberKeys(0)
-			require.Equal(t, name == "named", len(keys.ActiveKey)+len(keys.StandbyKey) > 0)
-		})
-	}
 }

@@ -43,8 +43,6 @@ type Session struct {
 	id, company string
 	isOperator  bool
 	ownsClient  bool
-	// unjournaledPath is the directory of saveUnjournaled, or empty.
-	unjournaledPath string
 
 	settleTimeout       time.Duration
 	prefetchFailureTime atomic.Pointer[time.Time]

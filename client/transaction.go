@@ -13,7 +13,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -322,7 +321,6 @@ func (s *Session) writeOperations(ctx context.Context, subject string, operation
 func (s *Session) writeDescribedOperations(
 	ctx context.Context, describe func(*wire.Operation) string, operations []*wire.Operation,
 ) (WriteResult, error) {
-	withdrawals := s.journalBeforeWrite(ctx, restore.ListWithdrawals(s.company, operations))
 	result, recorded, err := s.submitRequest(ctx, connpool.Payload{Transaction: wire.Encode(&wire.Transaction{Operations: operations})})
 	if err != nil {
 		err = fmt.Errorf("%s: %w", describe(operations[0]), err)
@@ -330,7 +328,6 @@ func (s *Session) writeDescribedOperations(
 		result.FailedOperationIndex = min(int(recorded.FailedOperationIndex), len(operations)-1)
 		err = convertCode(recorded.Code, describe(operations[result.FailedOperationIndex]))
 	}
-	s.journalWithdrawals(withdrawals, result.Sequence, err)
 	return result, err
 }
 

@@ -134,6 +134,7 @@ Backups, and rebuilding a cluster from them.
 
 - [0042](restore/0042-backup-and-restore.md): Certified backups, and a restore as a new cluster
 - [0810](restore/0810-a-restore-fails-closed.md): A restore fails closed
+- [2740](restore/2740-a-restore-returns-no-access.md): A restore returns data and no access
 
 ## [Audit](audit/README.md)
 

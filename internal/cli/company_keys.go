@@ -38,8 +38,8 @@ func newEnterCommand() *cobra.Command {
 		Long: `Copy a member's genesis file and its trust file, from after the approval of your company, into your
 directory, and print the cluster ID and the digest of the member list. Compare both with more than f
 members before you start the issuer and the replica. If the cluster was restored since your company's
-removal, the data in your directory is archived as by "heptad restore apply". Once your replica votes,
-"heptad restore holds" then shows whether you have to run "heptad restore confirm".`,
+removal, the data in your directory is archived as by "heptad restore apply". Then run "heptad company reissue"
+before you start the servers, and "heptad company publish-keys" once your replica votes.`,
 		Example: "  heptad company enter --dir org8 --genesis genesis.bin --trust trust.toml",
 		Args:    cobra.NoArgs,
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/cli/backup"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -86,10 +85,6 @@ func publishDescription(
 		chains = append(chains, certificates)
 	}
 	result, err = session.CompleteReissue(ctx, content, chains)
-	if isRefusedBeforeConfirmation(ctx, session, err) {
-		return result, 0, addHint(err, "The company has not confirmed the last restore, so its keys are refused. "+
-			"Run `heptad restore confirm`, and then repeat this command.")
-	}
 	if len(chains) == 0 {
 		return result, 0, err
 	}
@@ -102,17 +97,4 @@ func publishDescription(
 		_ = config.SaveDescription(path, description) // With a read-only file, the next publication repeats them.
 	}
 	return result, len(chains), nil
-}
-
-// isRefusedBeforeConfirmation reports whether err refuses a publication of a company that has not confirmed a restore.
-// The cluster does not admit that company's earlier recovery key.
-func isRefusedBeforeConfirmation(ctx context.Context, cluster backup.Cluster, err error) bool {
-	if partial := (*client.PartialWriteError)(nil); errors.As(err, &partial) {
-		err = partial.Cause
-	}
-	if !errors.Is(err, client.ErrInvalid) {
-		return false
-	}
-	list, err := backup.ListHolds(ctx, cluster)
-	return err == nil && !list.IsConfirmed
 }

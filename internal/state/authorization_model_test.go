@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -122,7 +122,7 @@ func TestAuthorizationMatchesModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"": r.compareWithModel, "grant": r.addGrant, "grant and put": func(t *rapid.T) { r.addGrant(t); r.putAllKeys(t) },
 			"remove": r.removeGrant, "block": r.toggleBlock, "revoke": r.revokeIdentity, "put": r.putAllKeys,
-			"write": r.writeAsGrantee, "advance time": r.expireGrants, "delete": r.deleteScope, "restore": r.restoreWithWithdrawal,
+			"write": r.writeAsGrantee, "advance time": r.expireGrants, "delete": r.deleteScope, "restore": r.restoreCluster,
 		})
 	})
 }
@@ -275,18 +275,22 @@ func (r *accessModelRun) deleteScope(t *rapid.T) {
 	}
 }
 
-// restoreWithWithdrawal restores the cluster once, to a state that lacks the removal of one grant.
-func (r *accessModelRun) restoreWithWithdrawal(t *rapid.T) {
+// restoreCluster restores the cluster once, which ends all grants. Each identity then gets a new certificate.
+func (r *accessModelRun) restoreCluster(*rapid.T) {
 	if r.observeBlock == nil || len(r.grants) < 3 {
 		return
 	}
-	name, statements := rapid.SampledFrom(r.listGrantNames()).Draw(t, "grant"), r.buildConfirmations()
-	withdrawal := restore.ListWithdrawals("org1", []*wire.Operation{buildScopeRemoval(name.scope, name.principal)})[0]
-	statements[0].Changes = append(statements[0].Changes, restore.CopyChange(withdrawal, wire.TrustBasis_TRUST_BASIS_ATTESTED))
-	r.observeBlock = nil
-	r.restoreAfter(time.Minute, statements)
-	delete(r.grants, name)
-	r.removeExpiredModelGrants()
+	r.observeBlock, r.Cluster = nil, pkitest.NewCluster(pkitest.Options{}) // The other runs keep their CAs.
+	r.restoreAfter(time.Minute)
+	r.resumeCompanies(0, 1, 2)
+	clear(r.grants)
+	r.identities, r.issuers = slices.Clone(r.identities), map[int]pkitest.Key{}
+	for index, earlier := range r.identities {
+		member := earlier.Identity.Member
+		r.identities[index] = r.issueKey(member, pki.RoleWorkload, path.Base(earlier.Identity.ID))
+		r.identities[index].Identity.Groups = earlier.Identity.Groups
+		r.issuers[member] = r.issueKey(member, pki.RoleIssuer, "")
+	}
 }
 
 // readAndRecord checks R4: a result never recurs with the same last change after another.

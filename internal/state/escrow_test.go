@@ -343,7 +343,8 @@ func TestE6RestoreKeepsSecretsAndNoRequest(t *testing.T) {
 	f.approveRequest(pending, 0)
 	f.approveRequest(decided, 0, 1)
 	f.runIssuers(0)
-	f.restoreAfter(time.Minute, f.buildConfirmations())
+	f.restoreAfter(time.Minute)
+	f.resumeCompanies(f.getMembers().GetVoters()...)
 	require.Zero(t, f.countRecords(tableEscrowRequest))
 	var catalog escrow.Catalog
 	f.updateCatalog(&catalog)

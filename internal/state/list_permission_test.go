@@ -90,11 +90,9 @@ func TestGrantLimitKeepsOrRemovesListPermission(t *testing.T) {
 	require.Empty(t, record.Grants)
 }
 
-// v0.5.0 rejects a limit with this bit, so a replica that accepted it under earlier rules would diverge.
-func TestConfirmationNamesListPermissionOnlyUnderProtocolVersion3(t *testing.T) {
-	for revision, expected := range map[rules.Revision]wire.Code{
-		rules.Revision3: wire.Code_CODE_INVALID, rules.Revision4: wire.Code_CODE_INVALID, rules.Revision5: wire.Code_CODE_OK,
-	} {
+// v0.5.0 rejects a limit with this bit, so a replica that accepted it would diverge.
+func TestConfirmationCannotNameListPermission(t *testing.T) {
+	for _, revision := range []rules.Revision{rules.Revision3, rules.Revision4} {
 		f := restoreWithRemovedOwner(t, revision)
 		limit := &wire.TrustChange{
 			Kind: wire.TrustKind_TRUST_KIND_GRANT_LIMIT, Basis: wire.TrustBasis_TRUST_BASIS_ATTESTED,
@@ -103,6 +101,6 @@ func TestConfirmationNamesListPermissionOnlyUnderProtocolVersion3(t *testing.T) 
 		}
 		f.requireConfirmation(wire.Code_CODE_OK, 0, limit)
 		limit.Permissions = uint32(permissionList)
-		f.requireConfirmation(expected, 0, limit)
+		f.requireConfirmation(wire.Code_CODE_INVALID, 0, limit)
 	}
 }

@@ -147,7 +147,7 @@ func (e *executor) normalizeGrant(grant *wire.Grant) *wire.Grant {
 }
 
 // isGrantValid takes a valid scope and the member of the grantee. A company delegates admin, audit and backup only to
-// its own identities, because only its own issuers journal their withdrawals for a restore (C5).
+// its own identities.
 func (e *executor) isGrantValid(scope string, grant *wire.Grant, member int) bool {
 	name, _ := operation.ParseGrantScope(scope)
 	allowed := permissionAny | permissionList
@@ -245,4 +245,11 @@ func (e *executor) executeSetBlock(set *wire.SetBlock, result *wire.OperationRes
 	}
 	e.recordAccessChange(record, set.IsBlocked, result)
 	return e.updateRecipient(set.Namespace, record, member, set.Wraps)
+}
+
+func findPermissions(record *wire.NamespaceRecord, principal string) permission {
+	if index, isFound := findGrant(record, principal); isFound {
+		return getPermissions(record.Grants[index].Grant)
+	}
+	return 0
 }

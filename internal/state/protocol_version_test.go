@@ -33,7 +33,7 @@ func TestM9FirstBlockOverridesVersionOfGenesis(t *testing.T) {
 func TestM9RestoreStartsUnderRevisionOfPlan(t *testing.T) {
 	f := newBaseFixture(t)
 	require.Equal(t, rules.Base, f.machine.GetHead().Rules)
-	f.restoreAfter(time.Minute, f.buildConfirmations())
+	f.restoreAfter(time.Minute)
 	require.Equal(t, rules.Current, f.machine.GetHead().Rules)
 
 	f.rules = rules.Current

@@ -6,12 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,6 +18,12 @@ const removedOwnersNamespace = "org6/default"
 // restoreWithRemovedOwner restores a source in which the removed org6 grants a namespace to org2 and org5. org5 has
 // been removed and added since, and org1 claims the removal of both grants.
 func restoreWithRemovedOwner(t *testing.T, revision rules.Revision) *fixture {
+	f, statements := buildSourceWithRemovedOwner(t, revision)
+	f.restoreUnderRules(revision, time.Hour, statements)
+	return f
+}
+
+func buildSourceWithRemovedOwner(t *testing.T, revision rules.Revision) (*fixture, []*wire.TrustStatement) {
 	const namespace = removedOwnersNamespace
 	options := pkitest.Options{MemberCount: 6, HasBaseRules: revision == rules.Base}
 	f := newEmptyFixture(t, pkitest.NewCluster(options), mvcc.NewMemoryStore())
@@ -37,9 +41,7 @@ func restoreWithRemovedOwner(t *testing.T, revision rules.Revision) *fixture {
 		})
 	}
 	genesis, epoch := *f.Genesis, *f.Genesis.Epoch
-	f.rules = min(revision, rules.Revision4) // Later ones first expel one of six.
 	f.decide(buildRemoval("org6"))
-	f.rules = revision
 	f.executeBlock()
 	latest, err := f.machine.GetEpoch(1)
 	require.NoError(t, err)
@@ -50,8 +52,7 @@ func restoreWithRemovedOwner(t *testing.T, revision rules.Revision) *fixture {
 	}
 	epoch.Keys = append(epoch.Keys[:4:4], &wire.MemberKeys{}, &wire.MemberKeys{})
 	genesis.Epoch, f.Genesis = &epoch, &genesis
-	f.restoreUnderRules(revision, time.Hour, statements)
-	return f
+	return f, statements
 }
 
 func listReadersOfRemovedOwner(t *testing.T, revision rules.Revision) (readers []string) {
@@ -66,13 +67,13 @@ func listReadersOfRemovedOwner(t *testing.T, revision rules.Revision) (readers [
 }
 
 func TestRestoreHoldsGrantOfReturnedCompanyInNamespaceOfRemovedOne(t *testing.T) {
-	require.Equal(t, []string{"spiffe://org2.example/"}, listReadersOfRemovedOwner(t, rules.Current))
+	require.Equal(t, []string{"spiffe://org2.example/"}, listReadersOfRemovedOwner(t, rules.Revision4))
 	require.Len(t, listReadersOfRemovedOwner(t, rules.Base), 2)
 }
 
 func TestReturnedOwnerClearsHoldsAndKeepsItsEarlierCertificates(t *testing.T) {
 	const member = 5
-	f := restoreWithRemovedOwner(t, rules.Current)
+	f := restoreWithRemovedOwner(t, rules.Revision4)
 	f.decide(buildRemoval("org5")) // Only one company can be a candidate.
 	f.decide(buildAddition(f.Companies[member].BuildEntry(f.now)))
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(member))
@@ -86,36 +87,4 @@ func TestReturnedOwnerClearsHoldsAndKeepsItsEarlierCertificates(t *testing.T) {
 	require.Len(t, holds, 1)
 	f.requireConfirmation(wire.Code_CODE_OK, member, restore.CopyChange(holds[0].Change, basisCleared))
 	require.Empty(t, listHolds())
-}
-
-func TestRestoreHoldsGrantOfRemovedOwnerUnderProtocolVersion1(t *testing.T) {
-	readers := listReadersOfRemovedOwner(t, rules.Base)
-	knownbugtest.ExpectFailure(t, `should not contain "spiffe://org5.example/"`, func(t require.TestingT) {
-		require.NotContains(t, readers, "spiffe://org5.example/")
-	})
-}
-
-// A removed company cannot confirm a restore, and its namespaces honor no grant without its confirmation.
-func TestRestoreKeepsGrantOfOwnerThatWasRemovedAfterSource(t *testing.T) {
-	const namespace = "org6/default"
-	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{MemberCount: 6}), mvcc.NewMemoryStore())
-	grant := f.buildGrant("org2", "spiffe://org2.example/", permissionRead)
-	grant.GetSetGrant().Namespace = namespace
-	f.requireWrite(wire.Code_CODE_OK, f.Companies[5].Operator, grant)
-	reader, query := f.issueKey(1, pki.RoleWorkload, "reader"), buildGet(namespace+"/key", 0)
-	f.requireRead(wire.Code_CODE_NOT_FOUND, reader, query)
-
-	genesis, epoch, statements := *f.Genesis, *f.Genesis.Epoch, f.buildConfirmations()
-	var err error
-	removal := &wire.MemberListStep{Sequence: 100, Change: wire.Encode(buildRemoval("org6"))}
-	epoch.MemberList, err = epoch.ApplyStep(removal)
-	require.NoError(t, err)
-	epoch.Keys, statements[5] = append(epoch.Keys[:5:5], &wire.MemberKeys{}), nil
-	genesis.Epoch, f.Genesis = &epoch, &genesis
-	f.restoreAfter(time.Minute, statements)
-	result, answer := f.readAt(reader, query, mvcc.Latest)
-	require.False(t, answer.IsReaderRevoked)
-	knownbugtest.ExpectFailure(t, `expected: 2 actual : 4$`, func(t require.TestingT) {
-		require.Equal(t, wire.Code_CODE_NOT_FOUND, result.Code)
-	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -43,12 +42,12 @@ func (f *fixture) isReplicaAdmitted(member int, authority *pki.Authority) bool {
 
 func TestReturningReplicaIsAdmittedOnlyUnderDescribedOrLaterAuthority(t *testing.T) {
 	const member = 4
-	f := newRevisionFixture(t, rules.Current)
+	f := newRevisionFixture(t, rules.Revision4)
 	company := f.Companies[member]
 	replaced, described, added := company.Issuer, f.issueAuthority(member), f.issueAuthority(member)
 	statements := f.buildConfirmations()
 	statements[member] = nil
-	f.restoreAfter(time.Hour, statements)
+	f.restoreAsRevision4(time.Hour, statements)
 	f.decide(buildRemoval("org5"))
 
 	// A reissue signs the CA and the wrapping key with one validity.
@@ -74,7 +73,7 @@ func (f *fixture) buildEntryOfAuthority(member int, authority *pki.Authority) *w
 
 func TestCandidateAtRestoreIsAdmittedUnderEarlierAuthorityOnlyAfterNewAddition(t *testing.T) {
 	const member = 4
-	f := newRevisionFixture(t, rules.Current)
+	f := newRevisionFixture(t, rules.Revision4)
 	revoked, current := f.issueAuthority(member), f.issueAuthority(member)
 	statements := f.buildConfirmations()
 	statements[member] = nil
@@ -86,7 +85,7 @@ func TestCandidateAtRestoreIsAdmittedUnderEarlierAuthorityOnlyAfterNewAddition(t
 	genesis, epoch := *f.Genesis, *f.Genesis.Epoch
 	epoch.MemberList, epoch.Keys = latest.MemberList, append(epoch.Keys[:member:member], &wire.MemberKeys{})
 	genesis.Epoch, f.Genesis = &epoch, &genesis
-	f.restoreAfter(time.Hour, statements)
+	f.restoreAsRevision4(time.Hour, statements)
 	require.False(t, f.isReplicaAdmitted(member, revoked))
 	require.False(t, f.isReplicaAdmitted(member, current))
 	require.True(t, f.isReplicaAdmitted(member, f.issueAuthority(member)))
@@ -97,23 +96,9 @@ func TestCandidateAtRestoreIsAdmittedUnderEarlierAuthorityOnlyAfterNewAddition(t
 	require.True(t, f.isReplicaAdmitted(member, current))
 }
 
-func TestOutdatedDescriptionAdmitsNoReplacedAuthority(t *testing.T) {
-	const member = 4
-	f := newRevisionFixture(t, rules.Current)
-	replaced := f.issueAuthority(member)
-	f.issueAuthority(member) // The lost history has published this one, and revoked the first.
-	statements := f.buildConfirmations()
-	statements[member] = nil
-	f.restoreAfter(time.Hour, statements)
-	f.decide(buildRemoval("org5"))
-	f.decide(buildAddition(f.buildEntryOfAuthority(member, replaced)))
-	isAdmitted := f.isReplicaAdmitted(member, replaced)
-	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isAdmitted) })
-}
-
 func TestWorkloadListShowsHeldRevocationUntilItIsCleared(t *testing.T) {
 	const id = "spiffe://org1.example/held"
-	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+	for _, revision := range []rules.Revision{rules.Base, rules.Revision4} {
 		f := newRevisionFixture(t, revision)
 		f.requireWrite(wire.Code_CODE_OK, f.Companies[0].Operator, buildRegistration(id))
 		change := &wire.TrustChange{
@@ -127,7 +112,7 @@ func TestWorkloadListShowsHeldRevocationUntilItIsCleared(t *testing.T) {
 			require.Len(t, result.Workloads, 1)
 			return result.Workloads[0].IsRevoked
 		}
-		require.Equal(t, revision == rules.Current, isListedAsRevoked())
+		require.Equal(t, revision == rules.Revision4, isListedAsRevoked())
 		f.requireConfirmation(wire.Code_CODE_OK, 0, restore.CopyChange(change, basisCleared))
 		require.False(t, isListedAsRevoked())
 	}
@@ -166,23 +151,18 @@ func listInterimVerdicts(t *testing.T, revision rules.Revision, isApprover bool)
 
 func TestInterimKeyVotesOnlyUnderAuthorityThatRestoreAdmits(t *testing.T) {
 	for _, isApprover := range []bool{true, false} {
-		canVote, isAdmitted := listInterimVerdicts(t, rules.Current, isApprover)
+		canVote, isAdmitted := listInterimVerdicts(t, rules.Revision4, isApprover)
 		require.Equal(t, []bool{false, true, isApprover, true}, isAdmitted)
 		require.Equal(t, isAdmitted, canVote)
 	}
 }
 
-func TestUnnamedAuthorityCertifiesNoInterimKeyUnderProtocolVersion1(t *testing.T) {
-	canVote, _ := listInterimVerdicts(t, rules.Base, true)
-	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, canVote[0]) })
-}
-
 func TestHeldAuthorityIsRevokedForRebuildingReplica(t *testing.T) {
 	const member = 1
-	f := newRevisionFixture(t, rules.Current)
+	f := newRevisionFixture(t, rules.Revision4)
 	statements, named := f.buildConfirmations(), f.Companies[member].AttestAuthority()
 	statements[member] = nil
-	f.restoreAfter(time.Hour, statements)
+	f.restoreAsRevision4(time.Hour, statements)
 	f.requireConfirmation(wire.Code_CODE_OK, member, named)
 	f.requireResult(wire.Code_CODE_OK, f.signRotation(member))
 	hold := restore.CopyChange(named, basisUnverified)

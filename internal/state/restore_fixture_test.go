@@ -1,6 +1,7 @@
 package state
 
 import (
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -8,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -20,13 +22,50 @@ func (f *fixture) buildConfirmations() (statements []*wire.TrustStatement) {
 	return statements
 }
 
-// restoreAfter restores the head with a plan that is delay later, and keeps the cluster ID. A member whose statement is
-// nil does not approve.
-func (f *fixture) restoreAfter(delay time.Duration, statements []*wire.TrustStatement) {
-	f.restoreUnderRules(rules.Current, delay, statements)
+// restoreAfter restores the head with a plan that is delay later, which all members approve. It keeps the cluster ID.
+func (f *fixture) restoreAfter(delay time.Duration) {
+	f.restoreUnderRules(rules.Current, delay, f.buildApprovals())
 }
 
-// restoreUnderRules is restoreAfter with a plan of another revision.
+// buildApprovals returns the statements of a present release's approvals.
+func (f *fixture) buildApprovals() (statements []*wire.TrustStatement) {
+	for range f.Genesis.Epoch.Members {
+		statements = append(statements, &wire.TrustStatement{})
+	}
+	return statements
+}
+
+// reissueCredentials does what `heptad company reissue` does.
+func (f *fixture) reissueCredentials(member int) {
+	f.advanceTime(time.Second)
+	f.Companies[member].Reissue(f.now)
+	f.owner = f.Companies[0].Operator
+}
+
+// resumeCompanies does what `heptad company reissue` and `publish-keys` do after a restore.
+func (f *fixture) resumeCompanies(members ...int) {
+	f.Helper()
+	for _, member := range members {
+		f.reissueCredentials(member)
+		company := f.Companies[member]
+		f.requireWrite(wire.Code_CODE_OK, company.Operator, company.BuildPublication(f.now, f.Time))
+	}
+}
+
+// newRevision4Fixture is newFixture under the rules of v0.5.0, the last release with confirmations and holds.
+func newRevision4Fixture(t testing.TB) *fixture {
+	f := newEmptyFixture(t, pkitest.NewCluster(pkitest.Options{}), mvcc.NewMemoryStore())
+	f.rules = rules.Revision4
+	f.installDataKey(f.owner, testNamespace)
+	return f
+}
+
+// restoreAsRevision4 is restoreAfter as v0.5.0 does it. A member whose statement is nil does not approve.
+func (f *fixture) restoreAsRevision4(delay time.Duration, statements []*wire.TrustStatement) {
+	f.restoreUnderRules(rules.Revision4, delay, statements)
+}
+
+// restoreUnderRules is restoreAfter with a plan of any revision. The time of each statement is relative to the plan's.
 func (f *fixture) restoreUnderRules(revision rules.Revision, delay time.Duration, statements []*wire.TrustStatement) {
 	require.NoError(f, f.machine.PersistHead(nil))
 	source := f.machine.database.OpenDurableSnapshot()
@@ -41,13 +80,14 @@ func (f *fixture) restoreUnderRules(revision rules.Revision, delay time.Duration
 	approvals := make([]*wire.RestoreApprovalBody, len(statements))
 	for member, statement := range statements {
 		if statement != nil {
-			statement.TimeS = f.now.Unix()
+			statement.TimeS += f.now.Unix()
 			approvals[member] = &wire.RestoreApprovalBody{Keys: genesis.Message.Members[member], Statement: statement}
 		}
 	}
 	genesis.Restore = &membership.Restore{Plan: plan, Keys: genesis.Epoch.Keys, Approvals: approvals}
 	require.NoError(f, ApplyRestore(f.store, &genesis))
 	var err error
+	f.rules = max(f.rules, revision)
 	f.machine, err = Open(f.store, &genesis)
 	require.NoError(f, err)
 }

@@ -14,7 +14,7 @@ import (
 
 func TestReplicaOfCompanyThatMissedRestoreIsAdmittedAtItsReturn(t *testing.T) {
 	const absentMember = 4
-	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
+	for _, revision := range []rules.Revision{rules.Base, rules.Revision4} {
 		options := pkitest.Options{MemberCount: 5, HasBaseRules: revision == rules.Base}
 		f := newEmptyFixture(t, pkitest.NewCluster(options), mvcc.NewMemoryStore())
 		f.rules = revision
@@ -29,7 +29,7 @@ func TestReplicaOfCompanyThatMissedRestoreIsAdmittedAtItsReturn(t *testing.T) {
 		require.False(t, isAdmitted(pki.RoleReplicaChannel))
 		f.decide(buildRemoval("org5"))
 		f.decide(buildAddition(f.Companies[absentMember].BuildEntry(f.now)))
-		require.Equal(t, revision == rules.Current, isAdmitted(pki.RoleReplicaChannel))
+		require.Equal(t, revision == rules.Revision4, isAdmitted(pki.RoleReplicaChannel))
 		require.False(t, isAdmitted(pki.RoleIssuer))
 	}
 }

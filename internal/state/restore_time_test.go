@@ -10,8 +10,8 @@ import (
 func TestAgeOfRestoredSourceIsNoRunningTime(t *testing.T) {
 	f := newFixture(t)
 	f.applyOperations(f.buildExpiringPut(testKey, time.Hour), f.buildExpiringPut(testKey+"2", time.Hour))
-	f.restoreAfter(2*expiredKeyRetention, f.buildConfirmations())
-	f.advanceTime(time.Second)
+	f.restoreAfter(2 * expiredKeyRetention)
+	f.resumeCompanies(0) // It takes a second.
 	f.applyOperations(buildUndelete(testKey + "2"))
 	f.readAsOwner(buildGet(testKey+"2", 0))
 	f.advanceTime(time.Hour + expiredKeyRetention - time.Second - 1)

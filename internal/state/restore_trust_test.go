@@ -13,6 +13,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
+// The tests of this file concern the restores of v0.4.0 and v0.5.0, whose execution is frozen.
+
 const (
 	basisAttested   = wire.TrustBasis_TRUST_BASIS_ATTESTED
 	basisUnverified = wire.TrustBasis_TRUST_BASIS_UNVERIFIED
@@ -21,7 +23,7 @@ const (
 
 // newGranteeFixture returns a workload of org2 that can read testKey of org1.
 func newGranteeFixture(t *testing.T) (*fixture, pkitest.Key) {
-	f := newFixture(t)
+	f := newRevision4Fixture(t)
 	grantee := f.issueKey(1, pki.RoleWorkload, "reader")
 	f.applyOperations(buildPut(testKey, "x"))
 	f.applyOperations(f.buildGrant("org2", grantee.Identity.ID, permissionRead))
@@ -62,7 +64,7 @@ func TestOwnersWithdrawalInApprovalCannotBeCleared(t *testing.T) {
 	runForEachWithdrawal(t, func(f *fixture, grantee pkitest.Key, change *wire.TrustChange, owner int) {
 		statements := f.buildConfirmations()
 		statements[owner].Changes = append(statements[owner].Changes, change)
-		f.restoreAfter(time.Hour, statements)
+		f.restoreAsRevision4(time.Hour, statements)
 		require.False(f, f.canReadTestKey(grantee))
 		f.requireConfirmation(wire.Code_CODE_OK, owner, restore.CopyChange(change, basisCleared))
 		require.False(f, f.canReadTestKey(grantee))
@@ -73,10 +75,10 @@ func TestClaimOfAnotherCompanyIsHeldUntilOwnerClearsIt(t *testing.T) {
 	runForEachWithdrawal(t, func(f *fixture, grantee pkitest.Key, change *wire.TrustChange, owner int) {
 		statements, cleared := f.buildConfirmations(), restore.CopyChange(change, basisCleared)
 		statements[3].Changes = append(statements[3].Changes, change)
-		f.restoreAfter(time.Hour, statements)
+		f.restoreAsRevision4(time.Hour, statements)
 		require.False(f, f.canReadTestKey(grantee))
 		f.requireConfirmation(wire.Code_CODE_INVALID, 3, cleared)
-		f.restoreAfter(time.Hour, f.buildConfirmations())
+		f.restoreAsRevision4(time.Hour, f.buildConfirmations())
 		require.False(f, f.canReadTestKey(grantee), "a second restore keeps the hold")
 		f.requireConfirmation(wire.Code_CODE_OK, owner, cleared)
 		require.True(f, f.canReadTestKey(grantee))
@@ -88,7 +90,7 @@ func TestWithdrawalThatOnlyAbsentOwnerKnowsIsNeverLost(t *testing.T) {
 	runForEachWithdrawal(t, func(f *fixture, grantee pkitest.Key, change *wire.TrustChange, owner int) {
 		statements := f.buildConfirmations()
 		statements[owner] = nil
-		f.restoreAfter(time.Hour, statements)
+		f.restoreAsRevision4(time.Hour, statements)
 		require.False(f, f.canReadTestKey(grantee))
 		f.requireConfirmation(wire.Code_CODE_OK, owner, change)
 		f.requireConfirmation(wire.Code_CODE_OK, owner, f.Companies[owner].AttestAuthority())
@@ -101,7 +103,7 @@ func TestUnconfirmedCompanyHasNoAccessAndReceivesNoWrap(t *testing.T) {
 		f, grantee := newGranteeFixture(t)
 		statements := f.buildConfirmations()
 		statements[member].IsConfirmation = false
-		f.restoreAfter(time.Hour, statements)
+		f.restoreAsRevision4(time.Hour, statements)
 		listRecipients := func() (companies []string) {
 			result := f.requireRead(wire.Code_CODE_OK, f.issueNewOperator(0), buildNamespaceQuery(testNamespace))
 			for _, recipient := range result.Namespace.Recipients {
@@ -119,10 +121,10 @@ func TestUnconfirmedCompanyHasNoAccessAndReceivesNoWrap(t *testing.T) {
 }
 
 func TestServersOfUnconfirmedCompanyAreAdmittedOnlyIfItApproves(t *testing.T) {
-	f := newFixture(t)
+	f := newRevision4Fixture(t)
 	statements := f.buildConfirmations()
 	statements[1].IsConfirmation, statements[2] = false, nil
-	f.restoreAfter(time.Hour, statements)
+	f.restoreAsRevision4(time.Hour, statements)
 	for _, role := range []pki.Role{pki.RoleIssuer, pki.RoleReplicaChannel} {
 		for member, statement := range statements {
 			_, answer := f.readAt(f.issueKey(member, role, ""), buildGet(testKey, 0), mvcc.Latest)
@@ -135,7 +137,7 @@ func TestEarlierAuthorityIsAdmittedOnlyIfRootNamesIt(t *testing.T) {
 	f, _ := newGranteeFixture(t)
 	statements := f.buildConfirmations()
 	statements[1].Changes = nil
-	f.restoreAfter(time.Hour, statements)
+	f.restoreAsRevision4(time.Hour, statements)
 	f.advanceTime(time.Hour)
 	newLeaf := f.issueKey(1, pki.RoleWorkload, "reader")
 	require.False(t, f.canReadTestKey(newLeaf))
@@ -144,9 +146,9 @@ func TestEarlierAuthorityIsAdmittedOnlyIfRootNamesIt(t *testing.T) {
 }
 
 func TestConfirmationNeedsRestoreAndOwnRootsSignatureForItsSigner(t *testing.T) {
-	f := newFixture(t)
+	f := newRevision4Fixture(t)
 	f.requireConfirmation(wire.Code_CODE_INVALID, 0)
-	f.restoreAfter(time.Hour, f.buildConfirmations())
+	f.restoreAsRevision4(time.Hour, f.buildConfirmations())
 	operator, statement, clusterID := f.issueNewOperator(0), &wire.TrustStatement{IsConfirmation: true}, f.Genesis.ClusterID
 	f.requireWrite(wire.Code_CODE_DENIED, operator, f.Companies[1].SignConfirmation(clusterID, operator, statement))
 	f.requireWrite(wire.Code_CODE_DENIED, operator, f.Companies[0].SignConfirmation(wire.Digest{1}, operator, statement))
@@ -156,7 +158,7 @@ func TestConfirmationNeedsRestoreAndOwnRootsSignatureForItsSigner(t *testing.T) 
 
 func TestConfirmationHoldsOnlyOwnUnverifiedWithdrawals(t *testing.T) {
 	runForEachWithdrawal(t, func(f *fixture, grantee pkitest.Key, change *wire.TrustChange, owner int) {
-		f.restoreAfter(time.Hour, f.buildConfirmations())
+		f.restoreAsRevision4(time.Hour, f.buildConfirmations())
 		f.requireConfirmation(wire.Code_CODE_INVALID, 3, restore.CopyChange(change, basisUnverified))
 		f.requireConfirmation(wire.Code_CODE_INVALID, 3, change)
 		require.Zero(f, f.countRecords(tableHold))
@@ -169,9 +171,9 @@ func TestConfirmationHoldsOnlyOwnUnverifiedWithdrawals(t *testing.T) {
 }
 
 func TestHoldsOfConfirmationsAreBoundedByQuota(t *testing.T) {
-	f := newGovernanceFixture(t, 4)
+	f := newRevision4Fixture(t)
 	f.setMaxBytes(1)
-	f.restoreAfter(time.Hour, f.buildConfirmations())
+	f.restoreAsRevision4(time.Hour, f.buildConfirmations())
 	operator, acceptedCount := f.issueNewOperator(0), 0
 	for batch := range byte(100) {
 		statement := &wire.TrustStatement{}

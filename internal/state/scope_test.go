@@ -164,27 +164,21 @@ func TestStoredDataKeysIncludeThatOfTheNamedKey(t *testing.T) {
 	require.Equal(t, expected, keys[len(keys)-2].DataKey.Version)
 }
 
-func TestLaterStateShowsWithdrawalsByDeletionAndEarlierExpiry(t *testing.T) {
+func TestLaterWritesIncludeWithdrawalsByDeletionAndEarlierExpiry(t *testing.T) {
 	f := newFixture(t)
 	const id, namespace = "spiffe://org1.example/app", "org1/team"
 	f.applyOperations(buildCreateNamespace(namespace), buildCreateScope(testScope), buildCreateScope(testKey))
-	for _, scope := range []string{namespace, testNamespace, testScope, testKey} {
-		f.applyOperations(f.buildScopeGrant(scope, id, permissionRead, time.Hour))
+	var sequence uint64
+	for _, scope := range []string{namespace, testScope, testKey} {
+		sequence = f.applyOperations(f.buildScopeGrant(scope, id, permissionRead, time.Hour)).Sequence
 	}
-	earlier, err := f.machine.GetDatabase().Acquire(mvcc.Latest)
-	require.NoError(t, err)
-	defer earlier.Release()
-	f.applyOperations(buildScopeRemoval(namespace, id), buildDeleteScope(namespace), buildScopeRemoval(testScope, id), buildDeleteScope(testScope),
-		f.buildScopeGrant(testKey, id, permissionRead, time.Minute), f.buildScopeGrant(testNamespace, id, permissionRead, 2*time.Hour))
+	f.applyOperations(buildScopeRemoval(namespace, id), buildDeleteScope(namespace), buildScopeRemoval(testScope, id),
+		buildDeleteScope(testScope), f.buildScopeGrant(testKey, id, permissionRead, time.Minute))
 	later, err := f.machine.GetDatabase().Acquire(mvcc.Latest)
 	require.NoError(t, err)
 	defer later.Release()
 
-	changes, err := ListWithdrawals(earlier, later, f.getMembers())
+	names, _, err := ListLaterWrites(later, sequence, 10)
 	require.NoError(t, err)
-	var scopes []string
-	for _, change := range changes {
-		scopes = append(scopes, change.Namespace)
-	}
-	require.Equal(t, []string{testKey, testScope, namespace}, scopes)
+	require.ElementsMatch(t, []string{testKey, testNamespace, namespace}, names) // The second one for testScope.
 }

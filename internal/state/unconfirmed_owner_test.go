@@ -8,10 +8,10 @@ import (
 )
 
 func TestC5UnconfirmedOwnerCannotPutOrInstall(t *testing.T) {
-	f := newFixture(t)
+	f := newRevision4Fixture(t)
 	statements := f.buildConfirmations()
 	statements[0] = nil
-	f.restoreAfter(time.Minute, statements)
+	f.restoreAsRevision4(time.Minute, statements)
 	f.advanceTime(time.Hour)
 	operator := f.issueNewOperator(0)
 	put := buildPut(testKey, "x")

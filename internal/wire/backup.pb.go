@@ -549,7 +549,7 @@ type RestoreApprovalBody struct {
 	Suspensions       []*KnownSuspension       `protobuf:"bytes,5,rep,name=suspensions,proto3" json:"suspensions,omitempty"`
 	WrappingKeys      []*KnownWrappingKey      `protobuf:"bytes,6,rep,name=wrapping_keys,json=wrappingKeys,proto3" json:"wrapping_keys,omitempty"`
 	History           *KnownHistory            `protobuf:"bytes,8,opt,name=history,proto3" json:"history,omitempty"`     // The latest in the source, on the approver's disk or in its certified files. Only the checks of `apply` use it.
-	Statement         *TrustStatement          `protobuf:"bytes,9,opt,name=statement,proto3" json:"statement,omitempty"` // From rules revision 3, in place of fields 3 to 6.
+	Statement         *TrustStatement          `protobuf:"bytes,9,opt,name=statement,proto3" json:"statement,omitempty"` // From rules revision 3, in place of fields 3 to 6. From 5, it only lifts suspensions.
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }

@@ -208,7 +208,6 @@ type IssuerCall struct {
 	//	*IssuerCall_Login
 	//	*IssuerCall_UnwrapBackup
 	//	*IssuerCall_ConfirmWrappingKey
-	//	*IssuerCall_JournalWithdrawals
 	//	*IssuerCall_Approle
 	Kind          isIssuerCall_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -351,15 +350,6 @@ func (x *IssuerCall) GetConfirmWrappingKey() []byte {
 	return nil
 }
 
-func (x *IssuerCall) GetJournalWithdrawals() *JournalEntry {
-	if x != nil {
-		if x, ok := x.Kind.(*IssuerCall_JournalWithdrawals); ok {
-			return x.JournalWithdrawals
-		}
-	}
-	return nil
-}
-
 func (x *IssuerCall) GetApprole() *AppRoleCall {
 	if x != nil {
 		if x, ok := x.Kind.(*IssuerCall_Approle); ok {
@@ -420,11 +410,6 @@ type IssuerCall_ConfirmWrappingKey struct {
 	ConfirmWrappingKey []byte `protobuf:"bytes,9,opt,name=confirm_wrapping_key,json=confirmWrappingKey,proto3,oneof"`
 }
 
-type IssuerCall_JournalWithdrawals struct {
-	// Stores an operator's withdrawals of trust for a restore. The result is empty.
-	JournalWithdrawals *JournalEntry `protobuf:"bytes,81,opt,name=journal_withdrawals,json=journalWithdrawals,proto3,oneof"`
-}
-
 type IssuerCall_Approle struct {
 	Approle *AppRoleCall `protobuf:"bytes,27,opt,name=approle,proto3,oneof"`
 }
@@ -450,8 +435,6 @@ func (*IssuerCall_Login) isIssuerCall_Kind() {}
 func (*IssuerCall_UnwrapBackup) isIssuerCall_Kind() {}
 
 func (*IssuerCall_ConfirmWrappingKey) isIssuerCall_Kind() {}
-
-func (*IssuerCall_JournalWithdrawals) isIssuerCall_Kind() {}
 
 func (*IssuerCall_Approle) isIssuerCall_Kind() {}
 
@@ -1449,7 +1432,7 @@ var File_heptad_v1_issuer_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\n" +
-	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\x1a\x15heptad/v1/trust.proto\"\xaa\x02\n" +
+	"\x16heptad/v1/issuer.proto\x12\theptad.v1\x1a\x1bheptad/v1/member_list.proto\"\xaa\x02\n" +
 	"\rIssuerRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04call\x18\x02 \x01(\fR\x04call\x12>\n" +
@@ -1459,7 +1442,7 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"cluster_id\x18\x05 \x01(\fR\tclusterId\x12\x17\n" +
 	"\acall_id\x18\x06 \x01(\x04R\x06callId\x12!\n" +
 	"\fcancels_call\x18\a \x01(\bR\vcancelsCall\x12\x18\n" +
-	"\asession\x18\b \x01(\fR\asession\"\xa3\x06\n" +
+	"\asession\x18\b \x01(\fR\asession\"\xdd\x05\n" +
 	"\n" +
 	"IssuerCall\x12B\n" +
 	"\rcreate_tokens\x18\x01 \x01(\v2\x1b.heptad.v1.CreateTokensCallH\x00R\fcreateTokens\x12/\n" +
@@ -1472,10 +1455,9 @@ const file_heptad_v1_issuer_proto_rawDesc = "" +
 	"\x06unwrap\x18\a \x01(\v2\x15.heptad.v1.UnwrapCallH\x00R\x06unwrap\x12,\n" +
 	"\x05login\x18\b \x01(\v2\x14.heptad.v1.LoginCallH\x00R\x05login\x12B\n" +
 	"\runwrap_backup\x18< \x01(\v2\x1b.heptad.v1.UnwrapBackupCallH\x00R\funwrapBackup\x122\n" +
-	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x12J\n" +
-	"\x13journal_withdrawals\x18Q \x01(\v2\x17.heptad.v1.JournalEntryH\x00R\x12journalWithdrawals\x122\n" +
+	"\x14confirm_wrapping_key\x18\t \x01(\fH\x00R\x12confirmWrappingKey\x122\n" +
 	"\aapprole\x18\x1b \x01(\v2\x16.heptad.v1.AppRoleCallH\x00R\aapproleB\x06\n" +
-	"\x04kind\"\xbd\x01\n" +
+	"\x04kindJ\x04\bQ\x10R\"\xbd\x01\n" +
 	"\x12CertificateRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12)\n" +
@@ -1591,8 +1573,7 @@ var file_heptad_v1_issuer_proto_goTypes = []any{
 	(*UnwrapCall_Entry)(nil),   // 17: heptad.v1.UnwrapCall.Entry
 	(*DataKeySet_Entry)(nil),   // 18: heptad.v1.DataKeySet.Entry
 	(*CertificateChain)(nil),   // 19: heptad.v1.CertificateChain
-	(*JournalEntry)(nil),       // 20: heptad.v1.JournalEntry
-	(*EpochClaim)(nil),         // 21: heptad.v1.EpochClaim
+	(*EpochClaim)(nil),         // 20: heptad.v1.EpochClaim
 }
 var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	19, // 0: heptad.v1.IssuerRequest.caller_chain:type_name -> heptad.v1.CertificateChain
@@ -1605,29 +1586,28 @@ var file_heptad_v1_issuer_proto_depIdxs = []int32{
 	10, // 7: heptad.v1.IssuerCall.unwrap:type_name -> heptad.v1.UnwrapCall
 	6,  // 8: heptad.v1.IssuerCall.login:type_name -> heptad.v1.LoginCall
 	11, // 9: heptad.v1.IssuerCall.unwrap_backup:type_name -> heptad.v1.UnwrapBackupCall
-	20, // 10: heptad.v1.IssuerCall.journal_withdrawals:type_name -> heptad.v1.JournalEntry
-	7,  // 11: heptad.v1.IssuerCall.approle:type_name -> heptad.v1.AppRoleCall
-	21, // 12: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
-	16, // 13: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
-	3,  // 14: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
-	3,  // 15: heptad.v1.AppRoleCall.certificate_request:type_name -> heptad.v1.CertificateRequest
-	19, // 16: heptad.v1.AppRoleResult.chain:type_name -> heptad.v1.CertificateChain
-	17, // 17: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
-	0,  // 18: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
-	12, // 19: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
-	19, // 20: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
-	9,  // 21: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
-	14, // 22: heptad.v1.IssuerResult.data_keys:type_name -> heptad.v1.DataKeySet
-	8,  // 23: heptad.v1.IssuerResult.approle:type_name -> heptad.v1.AppRoleResult
-	18, // 24: heptad.v1.DataKeySet.entries:type_name -> heptad.v1.DataKeySet.Entry
-	12, // 25: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
-	13, // 26: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
-	3,  // 27: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	7,  // 10: heptad.v1.IssuerCall.approle:type_name -> heptad.v1.AppRoleCall
+	20, // 11: heptad.v1.CertificateRequest.epoch_claim:type_name -> heptad.v1.EpochClaim
+	16, // 12: heptad.v1.EnrollCall.entries:type_name -> heptad.v1.EnrollCall.Entry
+	3,  // 13: heptad.v1.LoginCall.request:type_name -> heptad.v1.CertificateRequest
+	3,  // 14: heptad.v1.AppRoleCall.certificate_request:type_name -> heptad.v1.CertificateRequest
+	19, // 15: heptad.v1.AppRoleResult.chain:type_name -> heptad.v1.CertificateChain
+	17, // 16: heptad.v1.UnwrapCall.entries:type_name -> heptad.v1.UnwrapCall.Entry
+	0,  // 17: heptad.v1.IssuerFailure.reason:type_name -> heptad.v1.IssuerFailure.Reason
+	12, // 18: heptad.v1.IssuerResult.failure:type_name -> heptad.v1.IssuerFailure
+	19, // 19: heptad.v1.IssuerResult.chain:type_name -> heptad.v1.CertificateChain
+	9,  // 20: heptad.v1.IssuerResult.position:type_name -> heptad.v1.WalPosition
+	14, // 21: heptad.v1.IssuerResult.data_keys:type_name -> heptad.v1.DataKeySet
+	8,  // 22: heptad.v1.IssuerResult.approle:type_name -> heptad.v1.AppRoleResult
+	18, // 23: heptad.v1.DataKeySet.entries:type_name -> heptad.v1.DataKeySet.Entry
+	12, // 24: heptad.v1.IssuerResponse.failure:type_name -> heptad.v1.IssuerFailure
+	13, // 25: heptad.v1.IssuerResponse.results:type_name -> heptad.v1.IssuerResult
+	3,  // 26: heptad.v1.EnrollCall.Entry.request:type_name -> heptad.v1.CertificateRequest
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_issuer_proto_init() }
@@ -1636,7 +1616,6 @@ func file_heptad_v1_issuer_proto_init() {
 		return
 	}
 	file_heptad_v1_member_list_proto_init()
-	file_heptad_v1_trust_proto_init()
 	file_heptad_v1_issuer_proto_msgTypes[1].OneofWrappers = []any{
 		(*IssuerCall_CreateTokens)(nil),
 		(*IssuerCall_Enroll)(nil),
@@ -1649,7 +1628,6 @@ func file_heptad_v1_issuer_proto_init() {
 		(*IssuerCall_Login)(nil),
 		(*IssuerCall_UnwrapBackup)(nil),
 		(*IssuerCall_ConfirmWrappingKey)(nil),
-		(*IssuerCall_JournalWithdrawals)(nil),
 		(*IssuerCall_Approle)(nil),
 	}
 	file_heptad_v1_issuer_proto_msgTypes[12].OneofWrappers = []any{

@@ -182,15 +182,6 @@ func (m *IssuerCall_ConfirmWrappingKey) CloneVT() isIssuerCall_Kind {
 	return r
 }
 
-func (m *IssuerCall_JournalWithdrawals) CloneVT() isIssuerCall_Kind {
-	if m == nil {
-		return (*IssuerCall_JournalWithdrawals)(nil)
-	}
-	r := new(IssuerCall_JournalWithdrawals)
-	r.JournalWithdrawals = m.JournalWithdrawals.CloneVT()
-	return r
-}
-
 func (m *IssuerCall_Approle) CloneVT() isIssuerCall_Kind {
 	if m == nil {
 		return (*IssuerCall_Approle)(nil)
@@ -975,31 +966,6 @@ func (this *IssuerCall_UnwrapBackup) EqualVT(thatIface isIssuerCall_Kind) bool {
 		}
 		if q == nil {
 			q = &UnwrapBackupCall{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *IssuerCall_JournalWithdrawals) EqualVT(thatIface isIssuerCall_Kind) bool {
-	that, ok := thatIface.(*IssuerCall_JournalWithdrawals)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.JournalWithdrawals, that.JournalWithdrawals; p != q {
-		if p == nil {
-			p = &JournalEntry{}
-		}
-		if q == nil {
-			q = &JournalEntry{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1956,27 +1922,6 @@ func (m *IssuerCall_UnwrapBackup) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
-	}
-	return len(dAtA) - i, nil
-}
-func (m *IssuerCall_JournalWithdrawals) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *IssuerCall_JournalWithdrawals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.JournalWithdrawals != nil {
-		size, err := m.JournalWithdrawals.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x8a
 	}
 	return len(dAtA) - i, nil
 }
@@ -3104,18 +3049,6 @@ func (m *IssuerCall_UnwrapBackup) SizeVT() (n int) {
 	_ = l
 	if m.UnwrapBackup != nil {
 		l = m.UnwrapBackup.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *IssuerCall_JournalWithdrawals) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.JournalWithdrawals != nil {
-		l = m.JournalWithdrawals.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4287,47 +4220,6 @@ func (m *IssuerCall) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &IssuerCall_UnwrapBackup{UnwrapBackup: v}
-			}
-			iNdEx = postIndex
-		case 81:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field JournalWithdrawals", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*IssuerCall_JournalWithdrawals); ok {
-				if err := oneof.JournalWithdrawals.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &JournalEntry{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &IssuerCall_JournalWithdrawals{JournalWithdrawals: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -7270,47 +7162,6 @@ func (m *IssuerCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &IssuerCall_UnwrapBackup{UnwrapBackup: v}
-			}
-			iNdEx = postIndex
-		case 81:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field JournalWithdrawals", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*IssuerCall_JournalWithdrawals); ok {
-				if err := oneof.JournalWithdrawals.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &JournalEntry{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &IssuerCall_JournalWithdrawals{JournalWithdrawals: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -321,7 +321,7 @@ func (x *TrustStatement) GetTimeS() int64 {
 	return 0
 }
 
-// ConfirmTrust applies a statement of the signer's company in a restored cluster.
+// ConfirmTrust applies a statement of the signer's company in a restored cluster, before protocol version 3.
 type ConfirmTrust struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Statement     []byte                 `protobuf:"bytes,1,opt,name=statement,proto3" json:"statement,omitempty"`                              // Encoded TrustStatement.
@@ -720,67 +720,6 @@ func (x *RootSigned) GetNotBeforeS() int64 {
 	return 0
 }
 
-// JournalEntry holds the withdrawals of trust of one write, for the issuers of its signer.
-type JournalEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*TrustChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`           // Of the write's block, or 0 if its outcome is unknown.
-	TimeNs        int64                  `protobuf:"varint,3,opt,name=time_ns,json=timeNs,proto3" json:"time_ns,omitempty"` // The issuer sets it.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *JournalEntry) Reset() {
-	*x = JournalEntry{}
-	mi := &file_heptad_v1_trust_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *JournalEntry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*JournalEntry) ProtoMessage() {}
-
-func (x *JournalEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_trust_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use JournalEntry.ProtoReflect.Descriptor instead.
-func (*JournalEntry) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_trust_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *JournalEntry) GetChanges() []*TrustChange {
-	if x != nil {
-		return x.Changes
-	}
-	return nil
-}
-
-func (x *JournalEntry) GetSequence() uint64 {
-	if x != nil {
-		return x.Sequence
-	}
-	return 0
-}
-
-func (x *JournalEntry) GetTimeNs() int64 {
-	if x != nil {
-		return x.TimeNs
-	}
-	return 0
-}
-
 var File_heptad_v1_trust_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_trust_proto_rawDesc = "" +
@@ -832,11 +771,7 @@ const file_heptad_v1_trust_proto_rawDesc = "" +
 	"RootSigned\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12 \n" +
 	"\fnot_before_s\x18\x02 \x01(\x03R\n" +
-	"notBeforeS\"u\n" +
-	"\fJournalEntry\x120\n" +
-	"\achanges\x18\x01 \x03(\v2\x16.heptad.v1.TrustChangeR\achanges\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
-	"\atime_ns\x18\x03 \x01(\x03R\x06timeNs*\xe4\x02\n" +
+	"notBeforeS*\xe4\x02\n" +
 	"\tTrustKind\x12\x1a\n" +
 	"\x16TRUST_KIND_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRUST_KIND_REVOKED_ID\x10\x01\x12\"\n" +
@@ -871,7 +806,7 @@ func file_heptad_v1_trust_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_trust_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_heptad_v1_trust_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_heptad_v1_trust_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_heptad_v1_trust_proto_goTypes = []any{
 	(TrustKind)(0),         // 0: heptad.v1.TrustKind
 	(TrustBasis)(0),        // 1: heptad.v1.TrustBasis
@@ -883,23 +818,21 @@ var file_heptad_v1_trust_proto_goTypes = []any{
 	(*HoldList)(nil),       // 7: heptad.v1.HoldList
 	(*RestoredTrust)(nil),  // 8: heptad.v1.RestoredTrust
 	(*RootSigned)(nil),     // 9: heptad.v1.RootSigned
-	(*JournalEntry)(nil),   // 10: heptad.v1.JournalEntry
-	(*WrappingKey)(nil),    // 11: heptad.v1.WrappingKey
+	(*WrappingKey)(nil),    // 10: heptad.v1.WrappingKey
 }
 var file_heptad_v1_trust_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.TrustChange.kind:type_name -> heptad.v1.TrustKind
 	1,  // 1: heptad.v1.TrustChange.basis:type_name -> heptad.v1.TrustBasis
-	11, // 2: heptad.v1.TrustChange.key:type_name -> heptad.v1.WrappingKey
+	10, // 2: heptad.v1.TrustChange.key:type_name -> heptad.v1.WrappingKey
 	2,  // 3: heptad.v1.TrustStatement.changes:type_name -> heptad.v1.TrustChange
 	2,  // 4: heptad.v1.Hold.change:type_name -> heptad.v1.TrustChange
 	2,  // 5: heptad.v1.HoldListQuery.after:type_name -> heptad.v1.TrustChange
 	5,  // 6: heptad.v1.HoldList.holds:type_name -> heptad.v1.Hold
-	2,  // 7: heptad.v1.JournalEntry.changes:type_name -> heptad.v1.TrustChange
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_trust_proto_init() }
@@ -914,7 +847,7 @@ func file_heptad_v1_trust_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_trust_proto_rawDesc), len(file_heptad_v1_trust_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -88,3 +88,5 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [2140-a-restore-that-missed-a-return](2140-a-restore-that-missed-a-return.md) | A restore that missed a company's return undid its withdrawals |
 | [2170-later-grants-after-a-missed-return](2170-later-grants-after-a-missed-return.md) | After a missed return, `restore confirm` removes later grants (open) |
 | [2171-first-return-taken-for-a-missed-one](2171-first-return-taken-for-a-missed-one.md) | A first return is taken for a missed one (open) |
+| [2740-a-restore-returns-no-access](2740-a-restore-returns-no-access.md) | A restore returns data and no access |
+| [2741-successors-of-the-tests-of-withdrawals](2741-successors-of-the-tests-of-withdrawals.md) | Successors of the tests of withdrawals |

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -70,12 +69,6 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 	if options.IsDryRun {
 		return nil
 	}
-	if c.findOwnApproval(genesis.Restore).GetStatement().GetIsConfirmation() {
-		err := c.saveConfirmedWithdrawals(genesis.ClusterID, 0, nil) // For hasConfirmedSince.
-		if err := errors.Join(err, os.RemoveAll(c.getDiskGrantsPath())); err != nil {
-			return err
-		}
-	}
 	if err := provisioning.RemoveRestoreFiles(c.directory); err != nil {
 		return err
 	}
@@ -98,10 +91,39 @@ func (c *Company) Apply(ctx context.Context, genesis *membership.Genesis, option
 	return nil
 }
 
-// MergeApprovals returns what the restore does with each change of trust. It includes the suspensions in the source
-// once Apply has read that.
-func (c *Company) MergeApprovals(approved *membership.Restore) restore.Outcome {
-	return restore.MergeStatements(approved.Plan.Members, c.sourceSuspensions, restore.ListStatements(approved))
+// ListSuspendedCompanies returns the companies whose suspension in the source outlasts the restore, once Apply has read
+// that source.
+func (c *Company) ListSuspendedCompanies(approved *membership.Restore) (companies []string) {
+	outcome := restore.MergeStatements(approved.Plan.Members, c.sourceSuspensions, restore.ListStatements(approved))
+	for _, change := range outcome.Applied {
+		if restore.IsSuspension(change) {
+			companies = append(companies, change.Company)
+		}
+	}
+	return slices.Compact(companies)
+}
+
+// GetResetTime returns the time after which the company's root must sign its certificates for the restored cluster.
+func (c *Company) GetResetTime(approved *membership.Restore) time.Time {
+	statements := restore.ListStatements(approved)
+	resetS := restore.ComputeRestoreTime(approved.Plan.Members, statements)
+	if member := approved.Plan.Members.FindMember(c.replica.Company); member >= 0 {
+		resetS = restore.ComputeResetTime(approved, member)
+	}
+	return time.Unix(resetS+1, 0)
+}
+
+// findOwnApproval returns nil if the company has not approved, or has joined since.
+func (c *Company) findOwnApproval(approved *membership.Restore) *wire.RestoreApprovalBody {
+	member := approved.Plan.Members.FindMember(c.replica.Company)
+	if member < 0 {
+		return nil
+	}
+	return approved.Approvals[member]
+}
+
+func (c *Company) loadIssuerSettings() (*config.Issuer, error) {
+	return config.LoadIssuer(filepath.Join(c.directory, provisioning.IssuerConfigFile))
 }
 
 // EnterCluster is provisioning.JoinRunningCluster, also for a removed company whose directory has missed a restore.
@@ -155,6 +177,11 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	}
 	var keys []datadir.SigningKey
 	if !options.isReturn {
+		// Only that release checks that the approvals hold every withdrawal of trust on this disk.
+		if !plan.ResetsAccess() && c.findOwnApproval(genesis.Restore) != nil {
+			return fmt.Errorf("%w: an earlier release wrote the plan: apply it with that release, or write a new plan",
+				membership.ErrInvalidRestore)
+		}
 		if err := c.checkPlan(plan, source); err != nil {
 			return err
 		}
@@ -168,11 +195,8 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 	if err := diskfile.CreateDirectory(vfs.Default, dataPath); err != nil {
 		return err
 	}
-	var pending []*wire.TrustChange
-	var diskGrants diskGrantsUpdate
-	var evidence returnEvidence
-	if source != nil {
-		if diskGrants, err = c.checkDiskGrants(source.GetReader()); err != nil {
+	if !options.isReturn && !options.SkipsOwnDisk {
+		if err := c.checkOwnDisk(genesis.Restore, source, options.DiscardsLaterWrites); err != nil {
 			return err
 		}
 	}
@@ -182,39 +206,16 @@ func (c *Company) replaceData(ctx context.Context, genesis *membership.Genesis, 
 				return err
 			}
 		}
-		checkOmissions := func(sourceState mvcc.Reader) (err error) {
-			if options.SkipsOwnDisk || !plan.KeepsWithdrawals() {
-				return nil
-			}
-			if options.isReturn {
-				pending, diskGrants, evidence, err = c.listMissedWithdrawals(plan)
-				return err
-			}
-			comparison := &diskComparison{Company: c, approved: genesis.Restore, source: source, sourceState: sourceState}
-			pending, err = comparison.checkOmissions(options.DiscardsLaterWrites)
-			diskGrants = cmp.Or(diskGrants, comparison.diskGrants)
-			return err
-		}
 		if source == nil {
-			return checkOmissions(nil)
+			return nil
 		}
 		if err := source.copyInto(ctx, store, c.genesis, progress); err != nil {
-			return err
-		}
-		if err := useCheckpoint(store, func(snapshot *mvcc.Snapshot) error { return checkOmissions(snapshot) }); err != nil {
 			return err
 		}
 		return state.ApplyRestore(store, genesis)
 	}
 	return datadir.UseTemporaryDirectory(dataPath, datadir.StagingPrefix, func(stagingPath string) error {
 		if err := c.useStore(stagingPath, genesis, buildData); err != nil || options.IsDryRun {
-			return err
-		}
-		isConfirmed := diskGrants.isObsolete && (source != nil || c.isInEverySource(plan, diskGrants.trustSequence))
-		if err := c.savePendingWithdrawals(genesis.Restore, source, isConfirmed, pending, evidence); err != nil {
-			return err
-		}
-		if err := c.updateDiskGrants(diskGrants); err != nil {
 			return err
 		}
 		return c.switchCluster(genesis, issuer, stagingPath, archivePrefix+now.UTC().Format("20060102T150405.000Z"))
@@ -258,25 +259,6 @@ func (c *Company) switchCluster(genesis *membership.Genesis, issuer *config.Issu
 	return config.WriteFile(c.replica.GenesisFile, genesis.Encoded, config.PublicFileMode)
 }
 
-// hasStartedSwitch reports whether switchCluster has started to archive the company's present cluster. It copies the
-// genesis file before it moves any data.
-func (c *Company) hasStartedSwitch() (bool, error) {
-	directory := filepath.Dir(c.replica.GenesisFile)
-	entries, err := os.ReadDir(directory)
-	if err != nil {
-		return false, err
-	}
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), filepath.Base(c.replica.GenesisFile)+"."+archivePrefix) {
-			encoded, err := config.ReadBoundedFile(filepath.Join(directory, entry.Name()), membership.MaxGenesisBytes)
-			if err != nil || bytes.Equal(encoded, c.genesis.Encoded) {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
-}
-
 // archiveEntries moves the selected entries of a directory into its subdirectory archiveName. The
 // directory itself may be a mount point or a symbolic link, so it stays.
 func archiveEntries(path, archiveName string, isSelected func(name string) bool) error {
@@ -303,7 +285,7 @@ func archiveEntries(path, archiveName string, isSelected func(name string) bool)
 }
 
 // loadApprovedKeys returns the private keys of the company's approval, or none if its replica is to install
-// keys later. It fails if restore leaves out the company's latest approval, and with it what the company knows.
+// keys later. It fails if restore leaves out the company's latest approval.
 func (c *Company) loadApprovedKeys(approved *membership.Restore, hasSource bool) (keys []datadir.SigningKey, err error) {
 	company := c.replica.Company
 	member := approved.Plan.Members.FindMember(company)

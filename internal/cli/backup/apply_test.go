@@ -1,17 +1,14 @@
 package backup
 
 import (
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
-	"github.com/rivenmoor/heptad/internal/state"
 )
 
 func TestLaterApprovalsKeepKeysOfSentApproval(t *testing.T) {
@@ -30,11 +27,11 @@ func TestLaterApprovalsKeepKeysOfSentApproval(t *testing.T) {
 	}
 }
 
-func TestApplyRefusesApprovalThatLacksLaterRevocation(t *testing.T) {
+func TestApplyRefusesApprovalsWithoutOwnLatestOne(t *testing.T) {
 	c := newTestCluster(t)
 	restore := c.planEarlierSource(nil, nil).approveByMembers(quorumMembers...)
 	options, unsent := ApplyOptions{SourcePath: restore.source.GetPath()}, *restore
-	require.NoError(t, unsent.approvePlan(0, stateChanges(newRevocation(stalePrincipal))))
+	require.NoError(t, unsent.approvePlan(0, ApprovalOptions{LiftedCompanies: []string{"org5"}}))
 	require.ErrorContains(t, restore.applyRestore(0, options), "do not include the latest one of org1")
 	require.NoError(t, os.Remove(provisioning.BuildRestoreApprovalPath(c.getPath(0), restore.plan)))
 	require.NoError(t, restore.applyRestore(0, options))
@@ -65,19 +62,6 @@ func TestOutputNeverReplacesAnotherFile(t *testing.T) {
 		require.ErrorIs(t, err, fs.ErrExist)
 		require.Equal(t, expected, readFile(t, path))
 	}
-}
-
-func TestGenesisWithManyRevocationsLoads(t *testing.T) {
-	c := newTestCluster(t)
-	restore, options := c.planEarlierSource(nil, nil), ApprovalOptions{}
-	for index := range 5000 {
-		options.Changes = append(options.Changes, newRevocation(fmt.Sprint("spiffe://org1.example/", strings.Repeat("a", 450), index)))
-	}
-	for _, member := range quorumMembers {
-		require.NoError(t, restore.approvePlan(member, options))
-	}
-	restore.inspectRestoredState(func(machine *state.Machine) { require.Len(t, c.listRevocations(machine), len(options.Changes)) })
-	require.Greater(t, len(c.loadCompany(0).genesis.Encoded), 8<<20)
 }
 
 // A mount point, which a test cannot create without privileges, must keep its inode too.

@@ -2,16 +2,13 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -24,17 +21,14 @@ const (
 	minMicrosecondsPerVersion = 10
 )
 
-// ApprovalOptions says how a company approves, and where it knows withdrawals of trust from.
+// ApprovalOptions says how a company approves.
 type ApprovalOptions struct {
 	RootPath, SourcePath, OutputPath string
 	// AcceptedDigest must be the state digest of a source that has no certificate.
 	AcceptedDigest string
 	DiskOptions
-	StatementOptions
-	// KnownPaths are further backups or exports.
-	KnownPaths []string
-	// ConfirmsWithoutJournal makes the approval a confirmation although no journal covers the time since the source.
-	ConfirmsWithoutJournal bool
+	// LiftedCompanies are those whose suspension by other companies this one votes to lift.
+	LiftedCompanies []string
 }
 
 // Approval describes a company's signed approval.
@@ -52,8 +46,8 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 	if err := checkPlanTime(time.Unix(0, plan.TimeNs), now, c.genesis); err != nil {
 		return nil, err
 	}
-	if !plan.HasStatements() {
-		return nil, fmt.Errorf("%w: an earlier release wrote the plan, which would lose withdrawals of trust: write a new plan", membership.ErrInvalidRestore)
+	if !plan.ResetsAccess() {
+		return nil, fmt.Errorf("%w: an earlier release wrote the plan: write a new plan", membership.ErrInvalidRestore)
 	}
 	if c.hasMissedRestore(plan) {
 		return nil, fmt.Errorf("%w: %s has missed the restore to cluster %s: first run `heptad restore apply "+
@@ -62,17 +56,23 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 	if err := checkReplaceable(options.OutputPath, "an approval of "+c.replica.Company, c.isOwnApproval); err != nil {
 		return nil, err
 	}
-	approval := &Approval{Body: &wire.RestoreApprovalBody{}}
+	statement := &wire.TrustStatement{TimeS: now.Unix()}
+	for _, name := range options.LiftedCompanies {
+		if plan.Members.FindMember(name) < 0 {
+			return nil, fmt.Errorf("%w: --lift: %q is no member", provisioning.ErrInvalidOptions, name)
+		}
+		statement.Changes = append(statement.Changes, &wire.TrustChange{
+			Kind: wire.TrustKind_TRUST_KIND_SUSPENSION, Basis: wire.TrustBasis_TRUST_BASIS_CLEARED, Company: name,
+		})
+	}
+	approval := &Approval{Body: &wire.RestoreApprovalBody{Statement: statement}}
 	err := c.useOwnDisk(options.SkipsOwnDisk, func(disk *diskState) error {
 		source, err := c.OpenSource(options.SourcePath)
 		if err != nil {
 			return err
 		}
 		defer source.Close()
-		if err := errors.Join(c.checkPlan(plan, source), disk.checkLockedBlocks(source)); err != nil {
-			return err
-		}
-		if err := checkRules(plan, disk.getRules(), c.replica.DataDirectory); err != nil {
+		if err := c.checkPlan(plan, source); err != nil {
 			return err
 		}
 		if len(source.Signers) == 0 && options.AcceptedDigest != source.StateDigest {
@@ -86,38 +86,11 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 		if disk != nil && source.history.isOutrankedBy(&disk.history) {
 			approval.Body.History = disk.history.encodeDigests()
 		}
-		return c.useLockedState(ctx, source, func(reader mvcc.Reader) error {
-			changes, err := c.collectWithdrawals(ctx, source, reader, disk, options)
-			if err != nil {
-				return err
-			}
-			endedGrants, err := listGrantsOfReturnedCompanies(reader, source.history.Members, plan.Members)
-			if err != nil {
-				return err
-			}
-			isUnconfirmed, trustErr := state.IsUnconfirmed(reader, c.replica.Company)
-			pending, err := c.loadEarlierWithdrawals(!isUnconfirmed)
-			if err := errors.Join(trustErr, err); err != nil {
-				return err
-			}
-			changes = slices.Concat(changes, endedGrants, setBasis(pending, wire.TrustBasis_TRUST_BASIS_UNVERIFIED))
-			if approval.Suspensions, err = state.ListSuspensions(reader); err != nil {
-				return err
-			}
-			if approval.Body.Statement, err = c.buildStatement(plan, source, changes, options, now); err != nil {
-				return err
-			}
-			// The journal of this cluster does not cover the history that an earlier restore has lost.
-			if isUnconfirmed {
-				removals, err := c.listGrantsRemovedFromSource(reader)
-				if err != nil {
-					return err
-				}
-				statement := approval.Body.Statement
-				statement.Changes = restore.CompactChanges(append(statement.Changes, removals...))
-				statement.IsConfirmation = options.ConfirmsWithoutJournal
-			}
-			approval.Body.Statement.Changes, err = state.RemoveRedundantChanges(reader, approval.Body.Statement.Changes)
+		if err := c.checkDiskHistory(disk, source, options.DiscardsLaterWrites); err != nil {
+			return err
+		}
+		return c.useLockedState(ctx, source, c.genesis, func(reader mvcc.Reader) (err error) {
+			approval.Suspensions, err = state.ListSuspensions(reader)
 			return err
 		})
 	})
@@ -128,31 +101,10 @@ func (c *Company) Approve(ctx context.Context, plan *membership.RestorePlan, opt
 	if err != nil {
 		return nil, err
 	}
-	// These are the changes that `restore confirm` would take from the same journals.
-	journaled, _, err := c.readJournals(plan, nil, options.JournalDirectories)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.saveConfirmedWithdrawals(computeApprovalID(approval.Body), 0, journaled); err != nil {
-		return nil, err
-	}
 	if err := config.WriteFile(options.OutputPath, encoded, config.PublicFileMode); err != nil {
 		return nil, err
 	}
 	return approval, config.WriteFile(provisioning.BuildRestoreApprovalPath(c.directory, plan), encoded, config.PublicFileMode)
-}
-
-// buildStatement adds the company's CAs and journaled withdrawals to changes. It confirms only if a journal is
-// complete, because a replica's disk may have lagged.
-func (c *Company) buildStatement(
-	plan *membership.RestorePlan, source *File, changes []*wire.TrustChange, options ApprovalOptions, now time.Time,
-) (*wire.TrustStatement, error) {
-	authorities, authorityErr := c.listAuthorities(options.AuthorityPaths)
-	journaled, isComplete, journalErr := c.readJournals(plan, source, options.JournalDirectories)
-	changes = restore.CompactChanges(slices.Concat(options.Changes, changes, journaled, authorities))
-	return &wire.TrustStatement{
-		Changes: changes, IsConfirmation: isComplete || options.ConfirmsWithoutJournal, TimeS: now.Unix(),
-	}, errors.Join(authorityErr, journalErr, c.attestReplacedAuthorities(changes))
 }
 
 func (c *Company) isOwnApproval(content []byte) bool {

@@ -1,12 +1,12 @@
 package backup
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -62,16 +62,17 @@ func TestPlanForAnotherStateIsNotApproved(t *testing.T) {
 	}
 }
 
-func TestRevocationsRoundTripAsText(t *testing.T) {
-	members := loadFixture(t, wire.FormatVersion).trust.Members
-	for _, text := range []string{"spiffe://org2.example/billing", "org2:" + strings.Repeat("ab", 32)} {
-		revocation, err := ParseRevocation(text, members)
-		require.NoError(t, err)
-		require.Equal(t, "org2", revocation.Company)
-		require.Equal(t, text, FormatRevocation(revocation))
-	}
-	for _, text := range []string{"", "org2/billing", "spiffe://org2.example/", "spiffe://other.example/billing", "org2:ab"} {
-		_, err := ParseRevocation(text, members)
-		require.ErrorIs(t, err, membership.ErrInvalidRestore, text)
+func TestApprovalStatesNoWithdrawalAndNoAuthority(t *testing.T) {
+	c := newTestCluster(t)
+	plan := c.planEarlierSource(nil, nil).plan
+	for _, kind := range []wire.TrustKind{
+		wire.TrustKind_TRUST_KIND_REVOKED_CERTIFICATE, wire.TrustKind_TRUST_KIND_AUTHORITY,
+	} {
+		change := &wire.TrustChange{
+			Kind: kind, Basis: wire.TrustBasis_TRUST_BASIS_ATTESTED, Company: "org1", Fingerprint: make([]byte, 32),
+		}
+		body := &wire.RestoreApprovalBody{Statement: &wire.TrustStatement{Changes: []*wire.TrustChange{change}}}
+		_, err := provisioning.SignRestoreApproval(c.getPath(0), c.getPath(0, provisioning.RootFile), plan, body)
+		require.ErrorContains(t, err, "states more than lifted suspensions")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/cli/accessfile"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
@@ -18,7 +19,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
-	"github.com/rivenmoor/heptad/internal/server/issuer"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -65,24 +65,8 @@ func newTestCluster(t *testing.T) *testCluster {
 	}
 	for member := range descriptions {
 		require.NoError(t, provisioning.JoinCluster(c.getPath(member), c.genesis))
-		require.NoError(t, c.openJournal(member).RecordStart(c.now.Add(-time.Hour)))
 	}
 	return c
-}
-
-func (c *testCluster) openJournal(member int) *issuer.Journal {
-	return issuer.NewJournal(c.getPath(member, provisioning.IssuerDataDirectory), c.genesis.ClusterID)
-}
-
-// newRevocation returns what --revoke makes of an ID of org1.
-func newRevocation(id string) *wire.TrustChange {
-	return &wire.TrustChange{
-		Kind: wire.TrustKind_TRUST_KIND_REVOKED_ID, Basis: wire.TrustBasis_TRUST_BASIS_ATTESTED, Company: "org1", Principal: id,
-	}
-}
-
-func stateChanges(changes ...*wire.TrustChange) ApprovalOptions {
-	return ApprovalOptions{StatementOptions: StatementOptions{Changes: changes}}
 }
 
 func (c *testCluster) getPath(member int, names ...string) string {
@@ -252,14 +236,35 @@ func (c *testCluster) readAsOperator(machine *state.Machine, query *wire.Query) 
 	return result
 }
 
-// listAccess describes the grants and blocks of org1/default.
-func (c *testCluster) listAccess(machine *state.Machine) (descriptions []string) {
-	namespace := c.readAsOperator(machine, &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: "org1/default"}}}).Namespace
-	for _, grant := range namespace.Grants {
-		descriptions = append(descriptions, fmt.Sprintf("%s read=%t write=%t", grant.Principal, grant.CanRead, grant.CanWrite))
+// listExportedGrants returns each grantee and permission in org1's access file.
+func (r *testRestore) listExportedGrants() (grants []string) {
+	content, err := r.loadCompany(0).ExportAccess(r.Context(), r.source.GetPath(), "", r.now)
+	require.NoError(r, err)
+	var companies accessfile.Companies
+	for _, member := range r.plan.Members.Members {
+		companies = append(companies, accessfile.Company{Name: member.Name, TrustDomain: member.TrustDomain, IsVoter: true})
 	}
-	for _, principal := range namespace.BlockedPrincipals {
-		descriptions = append(descriptions, principal+" blocked")
+	file, err := accessfile.Parse(content, "org1", companies)
+	require.NoError(r, err)
+	require.Contains(r, file.Namespaces, "org1/default")
+	for _, grant := range file.Grants {
+		grants = append(grants, grant.Grantee+" "+grant.Permission.String())
 	}
-	return descriptions
+	return grants
+}
+
+// readRestoredNamespace applies the restore at org1, and returns org1/default.
+func (r *testRestore) readRestoredNamespace() (namespace *wire.Namespace) {
+	r.inspectRestoredState(func(machine *state.Machine) {
+		query := &wire.Query{Kind: &wire.Query_Namespace{Namespace: &wire.NamespaceQuery{Namespace: "org1/default"}}}
+		namespace = r.readAsOperator(machine, query).Namespace
+	})
+	return namespace
+}
+
+// requireRestoredGrants requires that the restore ends all grants, and that the access file has the expected ones.
+func (r *testRestore) requireRestoredGrants(expected ...string) {
+	require.Equal(r, expected, r.listExportedGrants())
+	require.Empty(r, r.readRestoredNamespace().Grants)
+	require.Equal(r, expected, r.listExportedGrants(), "the source now belongs to the previous cluster")
 }

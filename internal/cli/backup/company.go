@@ -38,7 +38,7 @@ type Company struct {
 type DiskOptions struct {
 	// SkipsOwnDisk accepts the loss of all that only the data directory holds.
 	SkipsOwnDisk bool
-	// DiscardsLaterWrites accepts the loss of the writes after the source, but of no withdrawal of trust.
+	// DiscardsLaterWrites accepts the loss of the writes after the source.
 	DiscardsLaterWrites bool
 }
 
@@ -249,13 +249,15 @@ func (c *Company) useLockedDisk(disk *diskState, use func(mvcc.Reader) error) er
 }
 
 // useLockedState passes the file's state after its locked blocks, for which it may need a temporary copy.
-func (c *Company) useLockedState(ctx context.Context, file *File, use func(mvcc.Reader) error) error {
+func (c *Company) useLockedState(
+	ctx context.Context, file *File, genesis *membership.Genesis, use func(mvcc.Reader) error,
+) error {
 	if file.history.findLastLockedWrite() == nil {
 		return use(file.GetReader())
 	}
 	return datadir.UseTemporaryDirectory(c.directory, datadir.ReplayPrefix, func(path string) error {
 		return c.useStore(path, c.genesis, func(_ *datadir.Directory, store *kvstore.Store) error {
-			if err := file.copyInto(ctx, store, c.genesis, nil); err != nil {
+			if err := file.copyInto(ctx, store, genesis, nil); err != nil {
 				return err
 			}
 			return useCheckpoint(store, func(snapshot *mvcc.Snapshot) error { return use(snapshot) })

@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -27,35 +25,4 @@ func (c *Company) hasEarlierData(genesis *membership.Genesis) bool {
 		}
 	}
 	return err == nil && slices.Contains(genesis.Restore.Plan.ListEarlierClusterIDs(), clusterID)
-}
-
-// checkNoEarlierHistory fails if the replica's data, which is not of the company's genesis file, has WAL records of a
-// cluster that precedes plan. Only that cluster's genesis can replay them. It accepts the new cluster's directory,
-// which an interrupted switch leaves after it has saved the withdrawals.
-func (c *Company) checkNoEarlierHistory(plan *membership.RestorePlan) error {
-	path := c.replica.DataDirectory
-	clusterID, err := datadir.ReadClusterID(vfs.Default, path)
-	if err != nil || clusterID == c.genesis.ClusterID || !slices.Contains(plan.ListEarlierClusterIDs(), clusterID) {
-		return err
-	}
-	return datadir.UseTemporaryDirectory(path, datadir.ReplayPrefix, func(clonePath string) error {
-		owner := datadir.Owner{ClusterID: clusterID, Member: c.replica.Company}
-		if err := datadir.CloneDirectory(vfs.Default, path, "", clonePath, owner); err != nil {
-			return err
-		}
-		directory, err := datadir.OpenDirectory(vfs.Default, clonePath, owner)
-		if err != nil {
-			return err
-		}
-		wal, records, err := directory.OpenWAL()
-		if err == nil {
-			err = wal.Close()
-		}
-		if err := errors.Join(err, directory.Close()); err != nil || len(records) == 0 {
-			return err
-		}
-		return fmt.Errorf("%w: the data belongs to cluster %s, but %s does not: put that cluster's genesis file back, "+
-			"such as the copy that the replica was installed with, and pass the new one from another path",
-			membership.ErrInvalidRestore, clusterID, c.replica.GenesisFile)
-	})
 }

@@ -22,11 +22,7 @@ func (c *Company) ExportFirstState(
 	if err := checkAbsent(path); err != nil {
 		return Info{}, err
 	}
-	previous, err := c.loadPreviousGenesis()
-	if err != nil {
-		return Info{}, err
-	}
-	source, err := Open(sourcePath, config.NewTrust(previous, c.genesis.Restore.Plan.Members))
+	source, previous, err := c.openRestoredSource(sourcePath)
 	if err != nil {
 		return Info{}, err
 	}
@@ -44,6 +40,16 @@ func (c *Company) ExportFirstState(
 		})
 	})
 	return info, err
+}
+
+// openRestoredSource opens a file of the cluster before the last restore, and returns that cluster's genesis record.
+func (c *Company) openRestoredSource(path string) (*File, *membership.Genesis, error) {
+	previous, err := c.loadPreviousGenesis()
+	if err != nil {
+		return nil, nil, err
+	}
+	source, err := Open(path, config.NewTrust(previous, c.genesis.Restore.Plan.Members))
+	return source, previous, err
 }
 
 // loadPreviousGenesis returns the genesis record that switchCluster has archived at the last restore.

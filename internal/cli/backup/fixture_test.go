@@ -60,10 +60,9 @@ func TestEveryFormatsFixtureOpens(t *testing.T) {
 		expected := f.expected["backup"]
 		expected.UndatedSigners = expected.Signers
 		require.Equal(t, expected, file.Info)
-		revocations, err := state.ListRevocations(file.GetReader())
+		names, _, err := state.ListLaterWrites(file.GetReader(), 0, 100)
 		require.NoError(t, err)
-		require.Len(t, revocations, 1)
-		require.Equal(t, "spiffe://org1.example/revoked", FormatRevocation(revocations[0]))
+		require.Contains(t, names, "the revocation of spiffe://org1.example/revoked")
 		require.NoError(t, file.Close())
 
 		// Equal digests show that this build executes the WAL's blocks as the fixture's build did.

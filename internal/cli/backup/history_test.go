@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -16,11 +15,7 @@ const (
 	stalePrincipal = "spiffe://org1.example/stale"
 )
 
-func (r *testRestore) requireOnlySavedGrant() {
-	r.inspectRestoredState(func(machine *state.Machine) {
-		require.Equal(r, []string{savedPrincipal + " read=true write=false"}, r.listAccess(machine))
-	})
-}
+func (r *testRestore) requireOnlySavedGrant() { r.requireRestoredGrants(savedPrincipal + " read") }
 
 func TestRestorePrefersLaterViewToLongerLock(t *testing.T) {
 	for name, isDecided := range map[string]bool{"decided": true, "locked": false} {

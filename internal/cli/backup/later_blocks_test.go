@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -32,10 +31,7 @@ func TestLaggingSurvivorConfirmsSourceThatHoldsEveryWrite(t *testing.T) {
 	check, err := c.loadCompany(1).Export(t.Context(), path+"-check", restore.source.Sequence, nil)
 	require.NoError(t, err)
 	require.Equal(t, check.StateDigest, restore.source.StateDigest)
-	restore.approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
-		expected := []string{decidedPrincipal + " read=true write=false", lockedPrincipal + " read=true write=false"}
-		require.Equal(t, expected, c.listAccess(machine))
-	})
+	restore.approveByMembers(quorumMembers...).requireRestoredGrants(decidedPrincipal+" read", lockedPrincipal+" read")
 }
 
 func TestLaggingSurvivorConfirmsSourceAfterMembershipCommand(t *testing.T) {
@@ -51,7 +47,7 @@ func TestLaggingSurvivorConfirmsSourceAfterMembershipCommand(t *testing.T) {
 			if hasLockedChild {
 				last = c.buildBlock(last, c.signGrant(savedPrincipal, true, false))
 				records = append(records, c.buildLockRecords(0, last)...)
-				expectedAccess = []string{savedPrincipal + " read=true write=false"}
+				expectedAccess = []string{savedPrincipal + " read"}
 			}
 			c.writeWAL(0, records)
 			c.writeWAL(1, c.buildDecisionRecords(0, first))
@@ -65,9 +61,7 @@ func TestLaggingSurvivorConfirmsSourceAfterMembershipCommand(t *testing.T) {
 			check, err := c.loadCompany(1).Export(t.Context(), path+"-check", restore.source.Sequence, nil)
 			require.NoError(t, err)
 			require.Equal(t, check.StateDigest, restore.source.StateDigest)
-			restore.approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
-				require.Equal(t, expectedAccess, c.listAccess(machine))
-			})
+			restore.approveByMembers(quorumMembers...).requireRestoredGrants(expectedAccess...)
 		})
 	}
 }

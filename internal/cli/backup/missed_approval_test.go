@@ -18,5 +18,5 @@ func TestCompanyThatMissedRestoreApprovesTheNextAfterItsGenesis(t *testing.T) {
 	require.NoError(t, second.approvePlan(lastMember, ApprovalOptions{}))
 	require.NoError(t, second.applyRestore(lastMember, ApplyOptions{SourcePath: second.source.GetPath()}))
 	company := c.loadCompany(lastMember)
-	require.False(t, company.findOwnApproval(company.genesis.Restore).Statement.IsConfirmation)
+	require.NotNil(t, company.findOwnApproval(company.genesis.Restore))
 }

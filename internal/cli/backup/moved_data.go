@@ -39,7 +39,7 @@ func (c *Company) selectMovedData() (selectedName string, err error) {
 }
 
 func newUnreadableDataError(movedPath string, cause error) error {
-	return fmt.Errorf("%s may hold saved writes and withdrawals of trust that the replica has not recovered, and cannot be read "+
+	return fmt.Errorf("%s may hold saved writes that the replica has not recovered, and cannot be read "+
 		"(to continue without them, move it out of data_directory): %w", movedPath, cause)
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
 )
@@ -55,7 +54,7 @@ func (c *testCluster) planSourceBeforeRevocation() (restore *testRestore, first,
 func TestApplyReportsDataThatWasMovedAside(t *testing.T) {
 	c := newTestCluster(t)
 	restore, first, _ := c.planSourceBeforeRevocation()
-	// Having confirmed, org1 cannot leave its own revocation to a later confirmation.
+	c.discardsLaterWrites = false
 	skipsDisk := ApprovalOptions{DiskOptions: DiskOptions{SkipsOwnDisk: true}}
 	require.NoError(t, restore.approveByMembers(1, 2, 3, 4).approvePlan(0, skipsDisk))
 	require.NoError(t, provisioning.RemoveRestoreFiles(c.getPath(0)))
@@ -69,21 +68,21 @@ func TestApplyReportsDataThatWasMovedAside(t *testing.T) {
 	require.ErrorContains(t, restore.applyRestore(0, options), stalePrincipal)
 }
 
-func TestApprovalKeepsRevocationInDataThatWasMovedAside(t *testing.T) {
+func TestApprovalReportsRevocationInDataThatWasMovedAside(t *testing.T) {
 	c := newTestCluster(t)
 	restore, _, second := c.planSourceBeforeRevocation()
 	c.moveDataAside(true)
 	c.moveDataAside(true) // The second one is empty.
 	require.Equal(t, second.Sequence, c.planRestore(1, c.exportDisk(0, mvcc.Latest)).plan.Sequence)
-	restore.approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
-		require.Contains(t, c.listRevocations(machine), stalePrincipal)
-	})
+	c.discardsLaterWrites = false
+	require.ErrorContains(t, restore.approvePlan(0, ApprovalOptions{}), stalePrincipal)
 }
 
 func TestRestoreReportsUnreadableDataThatWasMovedAside(t *testing.T) {
 	c := newTestCluster(t)
 	restore, first, second := c.planSourceBeforeRevocation()
 	restore.approveByMembers(1, 2, 3, 4)
+	c.discardsLaterWrites = false
 	options := ApplyOptions{SourcePath: restore.source.GetPath()}
 	movedPath := c.moveDataAside(false)
 	require.ErrorContains(t, restore.applyRestore(0, options), movedPath)

@@ -32,15 +32,6 @@ func (c *Company) OpenSource(path string) (*File, error) {
 	return c.requireKnownMembers(source)
 }
 
-// openKnownFile adopts no member list, because nobody has confirmed the file's digest.
-func (c *Company) openKnownFile(path string) (*File, error) {
-	file, err := Open(path, c.trust)
-	if err != nil {
-		return nil, err
-	}
-	return c.requireKnownMembers(file)
-}
-
 // requireKnownMembers closes source unless the company knows its member list, and this build its rules.
 func (c *Company) requireKnownMembers(source *File) (*File, error) {
 	if err := source.history.Rules.CheckSupport(); err != nil {
@@ -79,9 +70,7 @@ func (c *Company) WritePlan(outputPath string, sourcePaths []string, options Dis
 		if err := c.checkDiskHistory(disk, source, options.DiscardsLaterWrites); err != nil {
 			return err
 		}
-		message := c.buildPlan(source, now)
-		message.RulesRevision = uint32(max(source.history.Rules, disk.getRules()))
-		plan, err = membership.DecodeRestorePlan(wire.Encode(message))
+		plan, err = membership.DecodeRestorePlan(wire.Encode(c.buildPlan(source, now)))
 		return err
 	})
 	if err != nil {
@@ -98,6 +87,7 @@ func (c *Company) buildPlan(source *File, now time.Time) *wire.RestorePlan {
 		FormatVersion: wire.FormatVersion, PreviousClusterId: c.genesis.ClusterID[:], OriginClusterId: originID[:],
 		MemberList: c.trust.Members.Encoded, Parameters: c.genesis.Message.Parameters,
 		Sequence: sequence, StateDigest: source.manifest.Digest[:], TimeNs: now.UnixNano(),
+		RulesRevision: uint32(rules.Current),
 	}
 	if sequence > source.Sequence {
 		plan.LockedBlockDigest = digest[:]
@@ -143,24 +133,7 @@ func (c *Company) checkPlan(plan *membership.RestorePlan, source *File) error {
 		return fmt.Errorf("%w: the plan, for sequence=%d state_digest=%x, does not match the source, with sequence=%d state_digest=%s, or the cluster's parameters",
 			membership.ErrInvalidRestore, plan.Sequence, plan.StateDigest, expected.Sequence, source.StateDigest)
 	}
-	return checkRules(plan, source.history.Rules, source.GetPath())
-}
-
-// getRules returns the revision in force on the disk, which may be nil.
-func (d *diskState) getRules() rules.Revision {
-	if d == nil {
-		return rules.Base
-	}
-	return d.history.Rules
-}
-
-// checkRules refuses a plan that would undo a switch to the revision known, which is in force at path.
-func checkRules(plan *membership.RestorePlan, known rules.Revision, path string) error {
-	if known <= max(plan.GetRules(), rules.Base) {
-		return nil
-	}
-	return fmt.Errorf("%w: the plan returns to protocol version %d, but %s has version %d: write a new plan here",
-		membership.ErrInvalidRestore, plan.GetRules().GetProtocolVersion(), path, known.GetProtocolVersion())
+	return nil
 }
 
 // checkLockedBlocks refuses a source with locked writes that the later history on the disk, which may be nil, does not include.

@@ -12,7 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 func TestEnterArchivesPreviousDataBesideReceivedGenesisFile(t *testing.T) {
@@ -59,30 +58,4 @@ func TestApplyRefusesPreviousDataBesideRestoredGenesisFile(t *testing.T) {
 	require.ErrorContains(t, restore.applyRestore(0, options), path)
 	require.NoError(t, config.WriteFile(path, c.genesis.Encoded, config.PublicFileMode))
 	require.NoError(t, restore.applyRestore(0, options))
-}
-
-func TestEnterRefusesToArchiveUnreadHistoryBesideReceivedGenesisFile(t *testing.T) {
-	for name, hasReceivedTrust := range map[string]bool{"received trust": true, "previous trust": false} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t)
-			revoke := &wire.Revoke{Target: &wire.Revoke_Id{Id: "spiffe://org5.example/revoked"}}
-			request := c.signOperation(lastMember, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: revoke}})
-			first := c.buildBlock(nil)
-			c.writeWAL(lastMember, c.buildDecisionRecords(0, first, c.buildBlock(first, request)))
-			genesis, trustPath := c.restoreAndReadmitLastMember()
-			genesisPath := c.getPath(lastMember, provisioning.GenesisFile)
-			require.NoError(t, config.SaveSignedGenesis(genesisPath, genesis))
-			if hasReceivedTrust {
-				require.NoError(t, os.Rename(trustPath, c.getPath(lastMember, provisioning.TrustFile)))
-				trustPath = c.getPath(lastMember, provisioning.TrustFile)
-			}
-			err := EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now)
-			require.ErrorContains(t, err, genesisPath)
-
-			require.NoError(t, config.WriteFile(genesisPath, c.genesis.Encoded, config.PublicFileMode))
-			require.NoError(t, EnterCluster(t.Context(), c.getPath(lastMember), genesis, trustPath, c.now))
-			require.Len(t, c.listPending(lastMember), 1)
-			require.Equal(t, genesis.ClusterID, c.loadCompany(lastMember).genesis.ClusterID)
-		})
-	}
 }

@@ -5,12 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/cli/provisioning"
-	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
-	"github.com/rivenmoor/heptad/internal/state"
-	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -35,26 +31,6 @@ func (c *testCluster) applySteps(members *membership.MemberList, steps ...*wire.
 		require.NoError(c, err)
 	}
 	return members
-}
-
-// No disk and no journal holds the removal of org5.
-func TestRestoreKeepsEndOfGrantsOfReturnedCompany(t *testing.T) {
-	for name, stepCount := range map[string]int{"candidate": 2, "voter": 3} {
-		t.Run(name, func(t *testing.T) {
-			c := newTestCluster(t)
-			const kept = "spiffe://org2.example/"
-			grants := c.buildBlock(nil, c.signGrant(kept, true, false), c.signGrant("spiffe://org5.example/", true, false))
-			c.writeWAL(0, c.buildDecisionRecords(0, grants))
-			sourcePath := c.exportDisk(0, mvcc.Latest)
-			members := c.applySteps(c.genesis.Epoch.MemberList, c.buildReturnSteps(lastMember)[:stepCount]...)
-			for _, member := range quorumMembers {
-				require.NoError(t, config.SaveTrust(c.getPath(member, provisioning.TrustFile), config.NewTrust(c.genesis, members)))
-			}
-			c.planRestore(0, sourcePath).approveByMembers(quorumMembers...).inspectRestoredState(func(machine *state.Machine) {
-				require.Equal(t, []string{kept + " read=true write=false"}, c.listAccess(machine))
-			})
-		})
-	}
 }
 
 // It applies every valid sequence of up to five of these steps.

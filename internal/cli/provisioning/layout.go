@@ -15,12 +15,6 @@ const (
 	// For a restore, the operator copies the trust files that the servers keep current to these names.
 	ReplicaTrustCopyFile = "replica-trust.toml"
 	IssuerTrustCopyFile  = "issuer-trust.toml"
-	// PendingWithdrawalsFile holds what `restore apply` has saved for `restore confirm`.
-	PendingWithdrawalsFile = "pending-withdrawals.bin"
-	// DiskGrantsFile holds the grants of a disk that had no source to be compared with, for `restore confirm`.
-	DiskGrantsFile = "disk-grants.bin"
-	// ConfirmedWithdrawalsDirectory holds what `restore confirm` has sent, for a further restore.
-	ConfirmedWithdrawalsDirectory = "confirmed-withdrawals"
 	// ReplacedCertificatesFile lists what `company reissue` has replaced, so that a later one can revoke it.
 	ReplacedCertificatesFile = "replaced-certificates.json"
 

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
-	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/storage/datadir"
@@ -37,7 +36,7 @@ func BuildRestoreApprovalPath(directory string, plan *membership.RestorePlan) st
 
 // SignRestoreApproval completes body and returns the company's encoded approval. All its approvals of one
 // plan have the same signing keys, so a later one never strands one that was sent. The root certifies the
-// keys, because the restore may revoke the issuer's CA.
+// keys, because the restore admits no earlier CA.
 func SignRestoreApproval(directory, rootPath string, plan *membership.RestorePlan, body *wire.RestoreApprovalBody) ([]byte, error) {
 	// The keys must be valid at the plan's time, which is the genesis time.
 	builder, description, err := openCompany(directory, rootPath, time.Unix(0, plan.TimeNs))
@@ -67,15 +66,6 @@ func SignRestoreApproval(directory, rootPath string, plan *membership.RestorePla
 	encoded := plan.SignApproval(body, root)
 	_, _, err = plan.VerifyApproval(encoded)
 	return encoded, err
-}
-
-// LoadCompanyRoot returns the description in a company's directory, and its root from rootPath.
-func LoadCompanyRoot(directory, rootPath string) (*pki.Authority, *wire.CompanyDescription, error) {
-	builder, description, err := openCompany(directory, rootPath, time.Time{})
-	if err != nil {
-		return nil, nil, err
-	}
-	return builder.root, description, nil
 }
 
 func listRestoreFiles(directory string) (paths []string, err error) {

@@ -1,8 +1,8 @@
-// Package restore decides whom a restored cluster trusts (C5).
+// Package restore merges the statements in a restore's approvals (C5).
 //
-// The history after a restore's source may be lost, and with it any withdrawal of trust. No approver can prove what
-// that history held, and up to f are Byzantine. So only a company's own root decides for it: the company has no access
-// until its root confirms, and any other claim of a withdrawal is a hold, which denies access until that root clears it.
+// From protocol version 3, a statement has only its time and the suspensions that it lifts. The rest is frozen: in the
+// restores of earlier releases, a company had no access until its root confirmed, and any other company's claim of a
+// withdrawal of trust became a hold, which denied access until that root cleared it.
 package restore
 
 import (
@@ -27,8 +27,6 @@ type Outcome struct {
 	Holds []*wire.Hold
 	// Cleared holds the changes whose hold ends, and the suspensions that are lifted.
 	Cleared []*wire.TrustChange
-	// Ignored holds the suspensions of approvers that too few companies attest.
-	Ignored []*wire.Hold
 }
 
 // claim collects what the companies state about one change. Each list has member indexes.
@@ -64,8 +62,6 @@ func MergeStatements(
 			isClaimed := len(c.claimants) > 0
 			if isProved || (isClaimed && !isApprover) {
 				outcome.Applied = append(outcome.Applied, c.change)
-			} else if isClaimed {
-				outcome.Ignored = append(outcome.Ignored, c.buildHold(members))
 			}
 		case slices.Contains(c.attesters, owner):
 			outcome.Applied = append(outcome.Applied, c.change)
@@ -128,9 +124,6 @@ func ListStatements(approved *membership.Restore) []*wire.TrustStatement {
 	statements := make([]*wire.TrustStatement, len(approved.Approvals))
 	for member, approval := range approved.Approvals {
 		statements[member] = approval.GetStatement()
-		if approval != nil && !approved.Plan.HasStatements() {
-			statements[member] = convertReleasedApproval(approved.Plan, approval)
-		}
 	}
 	return statements
 }

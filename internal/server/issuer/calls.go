@@ -92,8 +92,6 @@ func (c *call) dispatch(ctx context.Context) ([]*wire.IssuerResult, error) {
 		return c.reportPosition(kind.ReportPosition)
 	case *wire.IssuerCall_Unwrap:
 		return c.unwrapDataKeys(ctx, kind.Unwrap.GetEntries())
-	case *wire.IssuerCall_JournalWithdrawals:
-		return c.journalWithdrawals(ctx, kind.JournalWithdrawals)
 	case *wire.IssuerCall_UnwrapStored:
 		c.kind = "unwrap" // One series counts all fetches of data keys.
 		return c.unwrapStoredKeys(ctx, kind.UnwrapStored)

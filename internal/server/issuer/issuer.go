@@ -83,9 +83,8 @@ type service struct {
 	longLivedNotAfter time.Time
 	certificate       atomic.Pointer[tls.Certificate]
 
-	store   *store
-	tokens  tokenCodec
-	journal *Journal
+	store  *store
+	tokens tokenCodec
 	// firstAttempts holds what this process first sent to the cluster for each token. No copy of the disk has it.
 	firstAttempts *lru.Cache[tokenID, spendAttempt]
 	logins        atomic.Pointer[jwtlogin.Verifier]
@@ -216,7 +215,6 @@ func loadService(settings *config.Issuer, logger *slog.Logger) (*service, error)
 		metrics:           newCallMetrics(),
 		failureLogLimiter: rate.Sometimes{Interval: time.Second},
 	}
-	s.journal = NewJournal(settings.DataDirectory, s.clusterID)
 	if s.members, err = config.LoadServerMembers(settings.TrustFile, genesis); err != nil {
 		return nil, err
 	}
@@ -281,7 +279,6 @@ func (s *service) openStore(fileSystem vfs.FS) (err error) {
 	if err := s.store.bindAuthority(pki.ComputeFingerprint(s.authority.Certificate), s.logger); err != nil {
 		return errors.Join(fmt.Errorf("data_directory: %w", err), s.store.close())
 	}
-	s.startJournal()
 	s.tokens = newTokenCodec(s.settings.Company, s.store.tokenSecret)
 	return nil
 }

@@ -29,7 +29,7 @@ var (
 	errReplacedWrappingKey    = errors.New("the company's published wrapping key is not the current one in the issuer's wrapping_key_file: " +
 		"run `heptad company publish-keys`, after `replace-wrapping-key` if company.json does not have that key")
 	errRevokedIssuer = errors.New("the cluster does not admit this issuer: the CA in authority_file is revoked, " +
-		"or a restore awaits `heptad restore confirm`")
+		"or precedes a restore, after which `heptad company reissue` replaces it")
 )
 
 // checkWrappingKeyOffline leaves it to the cluster to confirm a key that neither its checksum nor genesis does.
@@ -49,7 +49,6 @@ func (s *service) readOwnWrappingKeys(ctx context.Context) (*wire.QueryResult, e
 	if err != nil {
 		return nil, fmt.Errorf("%w: read the company's wrapping key: %w", issuerapi.ErrUnavailable, err)
 	}
-	s.recordDowntime()
 	// The cluster admits no issuer of a candidate either, but that must still certify its replica.
 	isRevoked := result.GetCode() == wire.Code_CODE_NOT_ADMITTED && wasVoter && s.getLatestMembers().IsVoter(s.member)
 	if wasRevoked := s.isRevoked.Swap(isRevoked); isRevoked && !wasRevoked {

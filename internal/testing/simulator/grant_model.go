@@ -22,14 +22,12 @@ type sharedState struct {
 	expiries   map[grantKey]int64
 	values     map[string]string
 	revokedIDs map[string]bool
-	// unconfirmedMembers holds the members whose root has yet to confirm a restore.
-	unconfirmedMembers map[int]bool
 }
 
 func newSharedState() sharedState {
 	return sharedState{
 		expiries: map[grantKey]int64{}, values: map[string]string{},
-		revokedIDs: map[string]bool{}, unconfirmedMembers: map[int]bool{},
+		revokedIDs: map[string]bool{},
 	}
 }
 
@@ -37,14 +35,14 @@ func newSharedState() sharedState {
 func (s sharedState) advanceState(sequence uint64, timeNs int64) sharedState {
 	s.sequence, s.timeNs = sequence, max(s.timeNs, timeNs)
 	s.expiries, s.values = maps.Clone(s.expiries), maps.Clone(s.values)
-	s.revokedIDs, s.unconfirmedMembers = maps.Clone(s.revokedIDs), maps.Clone(s.unconfirmedMembers)
+	s.revokedIDs = maps.Clone(s.revokedIDs)
 	maps.DeleteFunc(s.expiries, func(_ grantKey, expiryNs int64) bool { return expiryNs != 0 && expiryNs <= s.timeNs })
 	return s
 }
 
 func (s sharedState) hasAccess(sender *client, key string) bool {
 	id, member := getClientID(sender), getClientMember(sender)
-	if s.unconfirmedMembers[0] || s.unconfirmedMembers[member] || s.revokedIDs[id] {
+	if s.revokedIDs[id] {
 		return false
 	}
 	return member == 0 || slices.ContainsFunc(sharedScopes, func(scope string) bool {
@@ -80,14 +78,11 @@ func (w *grantWorkload) beginBlock(block *operation.Block) {
 }
 
 func (w *grantWorkload) finishBlock() {
-	hasConfirmation := len(w.current.unconfirmedMembers) < len(w.states[len(w.states)-1].unconfirmedMembers)
 	w.states = append(w.states, w.current)
 	for _, saved := range w.savedPuts {
 		w.checkSecrecy(saved)
 	}
-	if w.savedPuts = nil; hasConfirmation {
-		w.checkRestoredAccess()
-	}
+	w.savedPuts = nil
 }
 
 // applyWrite applies a change of access to the model.
@@ -177,6 +172,17 @@ func (w *grantWorkload) checkRestoredAccess() {
 				w.failf(RuleRestoredAccess, "%s gets code=%s for key=%s at sequence=%d: expects_access=%t is_revoked=%t",
 					grantee.name, code, key, w.current.sequence, expectsAccess, w.current.revokedIDs[getClientID(grantee)])
 			}
+		}
+	}
+}
+
+// checkEarlierCertificates requires that the ledger admits no certificate from before the restore, whatever has been
+// granted to its ID since.
+func (w *grantWorkload) checkEarlierCertificates() {
+	for _, sharer := range w.earlierSharers {
+		code := w.readLedger(sharer.keys[0].Identity, wire.NewGetQuery(sharedKeys[0], 0)).Code
+		if code != wire.Code_CODE_NOT_ADMITTED {
+			w.failf(RuleRestoredAccess, "the earlier certificate of %s gets code=%s", sharer.name, code)
 		}
 	}
 }

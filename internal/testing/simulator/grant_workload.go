@@ -26,8 +26,10 @@ type grantWorkload struct {
 	sharers   []*client
 	writes    []*Write
 	isStopped bool
-	// confirmedCount counts the companies that know that they have confirmed the restore.
-	confirmedCount int
+	// earlierSharers holds the sharers from before a restore, and publishedCount counts the companies that know that
+	// they have published their wrapping keys since.
+	earlierSharers []*client
+	publishedCount int
 
 	// states holds the model after each block, and current the model within the block that is being checked.
 	states  []sharedState
@@ -137,13 +139,16 @@ func (s *Simulation) newGrantWorkload(keys []pkitest.Key, first sharedState) *gr
 	return w
 }
 
-// startGrantWorkload creates the shared namespace, and then starts the steps of all hosts.
-func (s *Simulation) startGrantWorkload() *grantWorkload {
-	var keys []pkitest.Key
+func (s *Simulation) issueSharerKeys() (keys []pkitest.Key) {
 	for member, role := range []pki.Role{pki.RoleOperator, pki.RoleWorkload, pki.RoleWorkload, pki.RoleWorkload} {
 		keys = append(keys, s.companies[member].IssueFor(role, "sharer", pkitest.DefaultTime, pkitest.LongLifetime))
 	}
-	w := s.newGrantWorkload(keys, newSharedState())
+	return keys
+}
+
+// startGrantWorkload creates the shared namespace, and then starts the steps of all hosts.
+func (s *Simulation) startGrantWorkload() *grantWorkload {
+	w := s.newGrantWorkload(s.issueSharerKeys(), newSharedState())
 	creation := &wire.Operation_CreateNamespace{CreateNamespace: &wire.CreateNamespace{Namespace: sharedNamespace}}
 	transaction := &wire.Transaction{Operations: []*wire.Operation{{Kind: creation}}}
 	write := s.startWrite(w.owner, transaction, nil, longDeadline)

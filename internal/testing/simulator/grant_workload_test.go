@@ -36,7 +36,7 @@ func TestS6GrantsBesideWritersRevocationsAndFaults(t *testing.T) {
 }
 
 // The test runs every seed, so that its output has each kind of violation that a mutant causes.
-func TestC5RestoreKeepsWithdrawalsAndReusesNoVersion(t *testing.T) {
+func TestC5RestoreReturnsNoAccessAndReusesNoVersion(t *testing.T) {
 	t.Parallel()
 	var total Statistics
 	for seed := range uint64(48) {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
-	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -38,7 +37,7 @@ func runSeedWithRestore(options Options) Outcome {
 	}
 	s.grants.scheduleRevocation()
 	s.startFaults()
-	if s.RunFor(options.FaultDuration) == nil && s.waitForConfirmations() == nil && s.Converge() == nil {
+	if s.RunFor(options.FaultDuration) == nil && s.waitForPublications() == nil && s.Converge() == nil {
 		s.requireFaultTolerance()
 	}
 	outcome := s.GetOutcome()
@@ -65,6 +64,7 @@ func (s *Simulation) restoreCluster(sourceSequence uint64) *Simulation {
 	}
 	cluster := &pkitest.Cluster{Genesis: genesis, Time: planTime}
 	for _, owner := range s.companies {
+		owner.Reissue(planTime.Add(time.Second))
 		cluster.Companies = append(cluster.Companies, owner.Company)
 	}
 	restored := newSimulation(s.options, s.randomStreams, cluster, store.Clone())
@@ -80,18 +80,14 @@ func (s *Simulation) restoreCluster(sourceSequence uint64) *Simulation {
 	restored.continueModels(s, sourceSequence)
 	restored.grants.checkRestoredAccess()
 	restored.grants.startSteps()
-	for member, owner := range restored.companies {
-		if restored.grants.current.unconfirmedMembers[member] {
-			restored.scheduleConfirmation(owner, s.listJournaledChanges(member, sourceSequence))
-		} else {
-			restored.handleConfirmation(owner)
-		}
+	for _, owner := range restored.companies {
+		restored.schedulePublication(owner)
 	}
 	return restored
 }
 
-// continueModels starts both models from their states in the lost cluster at sourceSequence. Every withdrawal that may
-// be later stays in effect, even if the lost history granted the access again.
+// continueModels starts both models from their states in the lost cluster at sourceSequence, without any grant. Each
+// sharer gets a new certificate for its ID.
 func (s *Simulation) continueModels(lost *Simulation, sourceSequence uint64) {
 	floor, first := s.ledger.baseSequence, &s.model.states[0]
 	for _, state := range lost.model.states {
@@ -102,73 +98,47 @@ func (s *Simulation) continueModels(lost *Simulation, sourceSequence uint64) {
 	s.model.observedSequence, s.model.highestVersions = floor, lost.model.highestVersions
 
 	shared := lost.grants.listStatesSince(sourceSequence)[0].advanceState(floor, s.GetTime().UnixNano())
-	for _, write := range lost.listJournaledWrites(sourceSequence) {
-		if shared.applyWithdrawal(write) && write.Result != nil && write.Result.Code == wire.Code_CODE_OK {
-			s.statistics.LostWithdrawalCount++
-		}
-	}
-	for member, approval := range s.genesis.Restore.Approvals {
-		if !approval.GetStatement().GetIsConfirmation() {
-			shared.unconfirmedMembers[member] = true
-		}
-	}
-	var keys []pkitest.Key
-	for _, sharer := range lost.grants.sharers {
-		keys = append(keys, sharer.keys[0])
-	}
-	s.newGrantWorkload(keys, shared)
+	s.statistics.LostWithdrawalCount += lost.grants.countWithdrawalsAfter(sourceSequence)
+	clear(shared.expiries)
+	s.newGrantWorkload(s.issueSharerKeys(), shared).earlierSharers = lost.grants.sharers
 }
 
-// applyWithdrawal reports whether write changed s. A grant with an expiry may have shortened another, so it counts as a
-// removal.
-func (s sharedState) applyWithdrawal(write *Write) (isChanged bool) {
-	grantCount, revocationCount := len(s.expiries), len(s.revokedIDs)
-	for _, step := range write.transaction.Operations {
-		switch grant, removal := step.GetSetGrant(), step.GetRemoveGrant(); {
-		case grant.GetGrant().GetExpiresAtNs() != 0:
-			delete(s.expiries, grantKey{grant.Namespace, grant.Grant.Principal})
-		case removal != nil:
-			delete(s.expiries, grantKey{removal.Namespace, removal.Principal})
-		case step.GetRevoke() != nil:
-			s.revokedIDs[step.GetRevoke().GetId()] = true
+// countWithdrawalsAfter counts the saved revocations and removals of grants after sequence.
+func (w *grantWorkload) countWithdrawalsAfter(sequence uint64) (count int) {
+	for _, write := range w.writes {
+		first := write.transaction.Operations[0]
+		isWithdrawal := first.GetRemoveGrant() != nil || first.GetRevoke() != nil
+		if isWithdrawal && write.Result != nil && write.Result.Code == wire.Code_CODE_OK && write.Result.Sequence > sequence {
+			count++
 		}
 	}
-	return len(s.expiries) != grantCount || len(s.revokedIDs) != revocationCount
+	return count
 }
 
-// scheduleConfirmation does what `heptad restore confirm` does, at a random time during the faults.
-func (s *Simulation) scheduleConfirmation(owner *company, journaled []*wire.TrustChange) {
-	s.scheduleAfter(s.faultRandom.drawDuration(0, s.options.FaultDuration/2), func() {
-		operator := s.newClient("confirmer-"+owner.Name, owner.IssueRootOperator("restore", s.GetTime()))
-		s.sendStatements(owner, operator, restore.SplitConfirmation(append(journaled, owner.AttestAuthority())))
+// schedulePublication does what `heptad company publish-keys` does, at once or at a random time during the faults.
+func (s *Simulation) schedulePublication(owner *company) {
+	var delay time.Duration
+	if s.faultRandom.drawBool(0.4) {
+		delay = s.faultRandom.drawDuration(0, s.options.FaultDuration/2)
+	}
+	step := owner.BuildPublication(s.GetTime().Add(time.Second), pkitest.DefaultTime)
+	s.scheduleAfter(delay, func() {
+		write := s.startWrite(owner.operator, &wire.Transaction{Operations: []*wire.Operation{step}}, nil, longDeadline)
+		write.onDone = func() {
+			if write.Result == nil || write.Result.Code != wire.Code_CODE_OK {
+				s.failf(RuleLiveness, "%s has result=%v and error=%v, expected CODE_OK", write.name, write.Result, write.getError())
+				return
+			}
+			s.handlePublication(owner)
+		}
 	})
 }
 
-// sendStatements sends each statement after the receipt of the previous one.
-func (s *Simulation) sendStatements(owner *company, operator *client, statements []*wire.TrustStatement) {
-	step := owner.SignConfirmation(s.genesis.ClusterID, operator.keys[0], statements[0])
-	write := s.startWrite(operator, &wire.Transaction{Operations: []*wire.Operation{step}}, nil, longDeadline)
-	write.onRecorded = func(result *wire.Result) {
-		if result.Code != wire.Code_CODE_OK {
-			s.failf(RuleLiveness, "%s has code=%s, expected CODE_OK", write.name, result.Code)
-		} else if statements[0].IsConfirmation {
-			delete(s.grants.current.unconfirmedMembers, owner.Index)
-		}
-	}
-	write.onDone = func() {
-		if write.Result == nil {
-			s.failf(RuleLiveness, "%s ended with an error: %v", write.name, write.getError())
-		} else if len(statements) > 1 {
-			s.sendStatements(owner, operator, statements[1:])
-		} else {
-			s.handleConfirmation(owner)
-		}
-	}
-}
-
-// handleConfirmation follows the receipt. It starts the clients of member 0, which must replace their stale data key.
-func (s *Simulation) handleConfirmation(owner *company) {
-	if s.grants.confirmedCount++; owner.Index != 0 {
+// handlePublication follows the receipt. It starts the clients of member 0, which must replace their stale data key.
+func (s *Simulation) handlePublication(owner *company) {
+	s.grants.publishedCount++
+	s.grants.checkEarlierCertificates()
+	if owner.Index != 0 {
 		return
 	}
 	check := &wire.DataKeyStatusQuery{Key: keyNames[0], IncludesRecipients: true}
@@ -177,12 +147,11 @@ func (s *Simulation) handleConfirmation(owner *company) {
 	s.StartWorkload()
 }
 
-// waitForConfirmations ends the faults. A confirmation takes one write per scope and two more.
-func (s *Simulation) waitForConfirmations() error {
+// waitForPublications ends the faults.
+func (s *Simulation) waitForPublications() error {
 	s.endFaults()
-	limit := s.now + time.Duration(len(sharedScopes)+2)*s.getConvergenceTimeout()
-	s.requireGoal(limit, "every company's confirmation", func() bool {
-		return s.grants.confirmedCount == len(s.companies)
+	s.requireGoal(s.now+2*s.getConvergenceTimeout(), "every company's publication of its wrapping keys", func() bool {
+		return s.grants.publishedCount == len(s.companies)
 	})
 	return s.GetError()
 }

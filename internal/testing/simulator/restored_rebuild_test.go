@@ -16,6 +16,7 @@ func TestRebuildingReplicaOfRestoredClusterAcceptsCorrectPeers(t *testing.T) {
 	t.Parallel()
 	s, absentMember := restoreWithAbsentMember(t)
 	s.Kill(absentMember) // Its later keys would name a CA.
+	waitUntil(t, s, func() bool { return s.grants.publishedCount == len(s.companies) })
 	requireSavedPut(t, s, 0)
 	for member := 1; member < 4; member++ { // Member 0 owns the clients' data keys.
 		if member != absentMember {

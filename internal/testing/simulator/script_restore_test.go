@@ -38,7 +38,7 @@ func TestC5AbsentMemberInstallsKeysAfterSynchronizingBeforeTheFirstSnapshot(t *t
 	require.Zero(t, s.GetStatus(absentMember).ExecutedSequence)
 	putDiskBack()
 	allowSnapshots()
-	require.NoError(t, s.waitForConfirmations())
+	require.NoError(t, s.waitForPublications())
 	require.NoError(t, s.Converge())
 }
 
@@ -54,7 +54,7 @@ func TestC5EmptyDirectoryAfterRestoreDoesNotOutdateTheRightDisk(t *testing.T) {
 	require.Zero(t, s.companies[approver].issuerPosition)
 	putDiskBack()
 	allowSnapshots()
-	require.NoError(t, s.waitForConfirmations())
+	require.NoError(t, s.waitForPublications())
 	require.NoError(t, s.Converge())
 }
 
@@ -83,7 +83,7 @@ func TestC5WrongDirectoryAfterRestoreRequestsNoKeysWithoutQuorum(t *testing.T) {
 func TestC5EmptyDirectoryAfterRestoreCompletesNoVotingQuorum(t *testing.T) {
 	t.Parallel()
 	s, absentMember := restoreWithAbsentMember(t)
-	require.NoError(t, s.waitForConfirmations())
+	require.NoError(t, s.waitForPublications())
 	require.NoError(t, s.Converge())
 	for _, owner := range s.companies {
 		owner.issuerPosition = node.Position{} // As before the first report to the restored cluster's issuers.

@@ -1,6 +1,6 @@
 package verification
 
-const restoreTestName = "TestC5RestoreKeepsWithdrawalsAndReusesNoVersion"
+const restoreTestName = "TestC5RestoreReturnsNoAccessAndReusesNoVersion"
 
 // grantMutations are defects of scopes, of the expiry of grants and of restores.
 var grantMutations = []mutation{
@@ -22,18 +22,17 @@ var grantMutations = []mutation{
 		detectors: []detector{{simulatorPackage, restoreTestName, "reused_version"}},
 	},
 	{
-		name: "any_approver_clears_withdrawal",
+		name: "restore_keeps_grants",
 		edits: []edit{
-			{"internal/protocol/restore/merge.go", "slices.Contains(c.clearers, owner)", "len(c.clearers) > 0"},
+			{"internal/state/restore_reset.go", "record.Grants = nil", "_ = record.Grants"},
 		},
-		// The mutant clears revocations and removals of grants alike, and either can show first.
 		detectors: []detector{{simulatorPackage, restoreTestName, "restored_access at .*CODE_OK .*expects_access=false"}},
 	},
 	{
-		name: "held_revocation_ignored",
+		name: "publication_admits_earlier_certificates",
 		edits: []edit{
-			{"internal/state/restore_admission.go", " || r.isHeld(trust, identity)", ""},
+			{"internal/state/restore_admission.go", "|| trust.IsUnchanged: //", "|| trust.IsConfirmed: //"},
 		},
-		detectors: []detector{{simulatorPackage, restoreTestName, "expects_access=false is_revoked=true"}},
+		detectors: []detector{{simulatorPackage, restoreTestName, "the earlier certificate of"}},
 	},
 }

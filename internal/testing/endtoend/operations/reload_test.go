@@ -153,7 +153,7 @@ period = "24h"
 func testReloadWithUnknownEnrollmentCredentialFallsBack(t *testing.T, cluster *endtoend.Cluster) {
 	company := cluster.Companies[0]
 	rootPath := filepath.Join(company.Directory, provisioning.RootFile)
-	root, _, err := provisioning.LoadCompanyRoot(company.Directory, rootPath)
+	root, err := provisioning.GetKeyDecrypter().LoadAuthority(rootPath)
 	require.NoError(t, err)
 	validity := pki.NewValidity(time.Now(), time.Hour, time.Minute)
 	unknown, err := root.IssueKeyPair(pki.RoleReplicaEnrollment, "", signature.GenerateKey(rand.Reader), validity)

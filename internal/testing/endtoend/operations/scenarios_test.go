@@ -165,6 +165,7 @@ func runLostIssuer(t *testing.T, book *runbook) {
 func runRestore(t *testing.T, book *runbook) {
 	const heading = "Restore"
 	planner, approvers := book.companies[0], book.companies[1:6]
+	planner.requireCommand(`heptad namespace grant "$COMPANY/default" org7`)
 	planner.runBlock(book.blocks["Backups"][0])
 	planner.requireCommand(`heptad kv put "$COMPANY/default/after-first-backup" saved`)
 	book.runNextBlock("Backups", planner)
@@ -195,9 +196,13 @@ func runRestore(t *testing.T, book *runbook) {
 	}
 	book.runNextBlock(heading, book.companies...) // With --dry-run.
 	book.runNextBlock(heading, book.companies...)
-	book.runNextBlock(heading, planner, book.companies[6])
-	book.runNextBlock(heading, planner)
+	book.runNextBlock(heading, book.companies...)
 	book.waitUntilHealthy()
+	const sharedRead = `heptad kv get org1/default/after-last-backup`
+	exitStatus, output := book.companies[6].runCommand(sharedRead)
+	require.Equal(t, exitDenied, exitStatus, output)
+	book.runNextBlock(heading, book.companies...)
+	require.Equal(t, "saved", book.companies[6].requireCommand(sharedRead))
 	require.Equal(t, "saved", planner.requireCommand(`heptad kv get "$COMPANY/default/after-last-backup"`))
 	require.Equal(t, "saved", planner.requireCommand(`heptad kv get "$COMPANY/default/after-first-backup"`))
 	for _, c := range book.companies {

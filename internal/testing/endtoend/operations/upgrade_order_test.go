@@ -25,5 +25,5 @@ func TestUpgradeGuideListsDependentStepsInOrder(t *testing.T) {
 func TestUpgradeGuideListsDowngradeStepsInOrder(t *testing.T) {
 	_, section, _ := strings.Cut(readRepositoryFile(t, "docs/operations/earlier-releases.md"), "## Going back")
 	section, _, _ = strings.Cut(section, "\n#")
-	requireStepOrder(t, section, "restore approve", "$DIR/replica", "install-files", "--revoke", "recovery-wrapping-key")
+	requireStepOrder(t, section, "workload list", "$DIR/replica", "install-files", "--revoke", "recovery-wrapping-key")
 }

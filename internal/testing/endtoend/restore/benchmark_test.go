@@ -67,6 +67,7 @@ func (d *drill) measureBackupAndRestore(b *testing.B) {
 	for _, member := range endtoend.AllMembers {
 		measureCommand("apply", member, d.buildApplyCommand(member, source, endtoend.AllMembers...)...)
 	}
+	d.reissueCredentials(endtoend.AllMembers...)
 	startTime := time.Now()
 	d.StartIssuers(endtoend.AllMembers...)
 	d.StartReplicas(endtoend.AllMembers...)

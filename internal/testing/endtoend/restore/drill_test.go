@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/cli/backup"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 )
 
@@ -55,11 +57,72 @@ func (d *drill) requireRefusal(expectedText string, member int, arguments ...str
 
 // enrollWorkload returns the configuration of a new workload of org1 that may read org1/default.
 func (d *drill) enrollWorkload(name string) string {
-	company := d.Companies[0]
-	require.NoError(d.t, os.WriteFile(d.getPath("token"), []byte(d.RequireCommand(0, "workload", "token", name)), 0o600))
-	d.RequireCommand(0, "workload", "enroll", "--trust", company.TrustPath, "--issuer", company.IssuerAddress, "--token-file", d.getPath("token"), "--dir", d.getPath("%s", name))
+	path := d.enrollInDirectory(0, name, d.getPath("%s", name))
 	d.RequireCommand(0, "namespace", "grant", "org1/default", "org1/"+name)
-	return d.getPath("%s/client.toml", name)
+	return path
+}
+
+// enrollInDirectory returns the configuration of the member's workload.
+func (d *drill) enrollInDirectory(member int, name, directory string) string {
+	company, tokenPath := d.Companies[member], d.getPath("token")
+	require.NoError(d.t, os.WriteFile(tokenPath, []byte(d.RequireCommand(member, "workload", "token", name)), 0o600))
+	d.RequireCommand(member, "workload", "enroll", "--trust", company.TrustPath, "--issuer", company.IssuerAddress,
+		"--token-file", tokenPath, "--dir", directory)
+	return filepath.Join(directory, provisioning.ClientConfigFile)
+}
+
+func (d *drill) getCompanyPath(member int, name string) string {
+	return filepath.Join(d.Companies[member].Directory, name)
+}
+
+func (d *drill) copyFile(sourcePath, destinationPath string) {
+	content, err := os.ReadFile(sourcePath)
+	require.NoError(d.t, err)
+	require.NoError(d.t, config.WriteFile(destinationPath, content, config.PrivateFileMode))
+}
+
+// reissueCredentials follows `restore apply`.
+func (d *drill) reissueCredentials(members ...int) {
+	for _, member := range members {
+		d.RequireCommand(member, "company", "reissue", "--dir", d.Companies[member].Directory,
+			"--root", d.getCompanyPath(member, provisioning.RootFile))
+	}
+}
+
+func (d *drill) publishKeys(members ...int) {
+	for _, member := range members {
+		d.RequireCommand(member, "company", "publish-keys", d.getCompanyPath(member, provisioning.DescriptionFile))
+	}
+}
+
+// resumeCompanies takes members from `restore apply` to a cluster that serves them, without any grant.
+func (d *drill) resumeCompanies(members ...int) {
+	d.reissueCredentials(members...)
+	d.StartIssuers(members...)
+	d.StartReplicas(members...)
+	d.publishKeys(members...)
+	d.waitUntilServing()
+}
+
+// exportAccess has member export the owner's grants in source.
+func (d *drill) exportAccess(member, owner int, source string) string {
+	return d.RequireCommand(member, "restore", "export-access", "--dir", d.Companies[member].Directory, "--source", source,
+		"--company", d.Companies[owner].Name)
+}
+
+func (d *drill) applySourceAccess(member int, source string, omittedGrantees ...string) {
+	d.applyAccess(member, d.exportAccess(member, member, source), omittedGrantees...)
+}
+
+// applyAccess applies the member's access file without the grants to omittedGrantees.
+func (d *drill) applyAccess(member int, content string, omittedGrantees ...string) {
+	entries := slices.DeleteFunc(strings.Split(content, "[[grant]]"), func(entry string) bool {
+		return slices.ContainsFunc(omittedGrantees, func(grantee string) bool {
+			return strings.Contains(entry, "'"+grantee+"'") || strings.Contains(entry, "'"+grantee+"/'")
+		})
+	})
+	require.NoError(d.t, os.WriteFile(d.getPath("access.toml"), []byte(strings.Join(entries, "[[grant]]")), 0o600))
+	d.RequireCommand(member, "access", "apply", d.getPath("access.toml"))
 }
 
 func (d *drill) distributeTrust(configPaths ...string) {
@@ -83,12 +146,6 @@ func (d *drill) buildApproveCommand(member int, source string, flags ...string) 
 		"--plan", d.getPath("plan.bin"), "--source", source, "--output", d.getPath("%d.approval", member)}, flags...)
 }
 
-func (d *drill) buildRootCommand(member int, name string, flags ...string) []string {
-	directory := d.Companies[member].Directory
-	rootPath := filepath.Join(directory, provisioning.RootFile)
-	return append([]string{"restore", name, "--dir", directory, "--root", rootPath}, flags...)
-}
-
 func (d *drill) buildApplyCommand(member int, source string, approvers ...int) []string {
 	arguments := []string{"restore", "apply", "--dir", d.Companies[member].Directory, "--plan", d.getPath("plan.bin"), "--source", source}
 	arguments = append(arguments, "--discard-later-writes")
@@ -106,15 +163,7 @@ func (d *drill) applyAndStart(source string, emptyMember int, approvers ...int) 
 			require.Equal(d.t, expected, runForJSON[restoreResult](d, member, d.buildApplyCommand(member, source, approvers...)...))
 		}
 	}
-	d.StartIssuers(endtoend.AllMembers...)
-	d.StartReplicas(approvers...)
-	for _, member := range endtoend.AllMembers {
-		if !slices.Contains(approvers, member) {
-			require.NoError(d.t, d.Companies[member].Replica.Start()) // It may not listen before the confirmation.
-			d.RequireCommand(member, d.buildRootCommand(member, "confirm")...)
-		}
-	}
-	d.waitUntilServing()
+	d.resumeCompanies(endtoend.AllMembers...)
 	return expected
 }
 
@@ -125,7 +174,7 @@ func (d *drill) waitUntilServing() {
 func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	d := &drill{Cluster: endtoend.StartCluster(t, endtoend.Options{}), t: t, directory: t.TempDir()}
 	session := d.OpenSession(0)
-	admitted, revokedOnDisk, revokedByHand := d.enrollWorkload("admitted"), d.enrollWorkload("on-disk"), d.enrollWorkload("by-hand")
+	admitted, revoked, earlier := d.enrollWorkload("admitted"), d.enrollWorkload("on-disk"), d.enrollWorkload("earlier")
 	d.RequireCommand(0, "kv", "metadata", "put", versionedKey, "--max-versions", "3")
 	endtoend.PutValue(t, session, versionedKey, []byte("first"))
 	saved := []endtoend.SavedWrite{endtoend.PutValue(t, session, versionedKey, []byte("second"))}
@@ -153,7 +202,7 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	followers := d.startFollowers(admitted, "lost")
 	d.destroyDisks()
 
-	// From a backup. Only org6 has a disk that holds the revocation.
+	// From a backup. Of the approvers, only org6 has a disk that holds later writes.
 	require.Equal(t, info, runForJSON[backup.Info](d, 3, "backup", "verify", source))
 	d.RequireCommand(0, "restore", "plan", "--dir", d.Companies[0].Directory, "--source", source, "--output", d.getPath("plan.bin"))
 	for _, member := range []int{0, 1, 2} {
@@ -163,7 +212,7 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	d.RequireCommand(5, d.buildApproveCommand(5, source, "--discard-later-writes")...)
 	d.requireRefusal("approval_count=4 quorum=5", 0, d.buildApplyCommand(0, source, 0, 1, 2, 5)...)
 	d.requireRefusal("signed twice", 0, d.buildApplyCommand(0, source, 0, 1, 2, 5, 5)...)
-	d.RequireCommand(3, d.buildApproveCommand(3, source, "--revoke", "spiffe://org1.example/by-hand")...)
+	d.RequireCommand(3, d.buildApproveCommand(3, source)...)
 	first := d.applyAndStart(source, 4, 0, 1, 2, 3, 5)
 	require.Equal(t, info.Sequence, first.Sequence)
 	require.NotEqual(t, info.ClusterID, first.ClusterID)
@@ -172,11 +221,16 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrHistoryChanged)
 	d.requireRefusal(fmt.Sprintf("restored to sequence %d", info.Sequence), 0, "kv", "get", versionedKey, "--config", admitted)
 	followers.waitForAgentHealth(http.StatusServiceUnavailable)
-	d.distributeTrust(admitted, revokedOnDisk, revokedByHand)
+	enrolled := d.enrollInDirectory(0, "admitted", d.getPath("enrolled"))
+	d.requireRefusal("denied", 0, "kv", "get", versionedKey, "--config", enrolled)
+	d.applySourceAccess(0, source)
+	d.copyFile(d.getPath("enrolled/credential.pem"), d.getPath("admitted/credential.pem"))
+	d.distributeTrust(admitted, revoked, earlier)
 	require.Equal(t, "second", d.RequireCommand(0, "kv", "get", versionedKey, "--config", admitted))
 	followers.waitForRestore("second")
-	for _, path := range []string{revokedOnDisk, revokedByHand} {
+	for _, path := range []string{revoked, earlier} { // Their IDs have their grants again.
 		d.requireRefusal("revoked", 0, "kv", "get", versionedKey, "--config", path)
+		d.requireRefusedRenewal(path)
 	}
 	session = d.OpenSession(0)
 	endtoend.RequireSavedWrites(t, session, saved)
@@ -222,9 +276,25 @@ func TestRestoreAfterFiveDisksAreDestroyed(t *testing.T) {
 	require.GreaterOrEqual(t, second.Sequence, sequence)
 	require.Greater(t, second.NumberFloor, first.NumberFloor+1000)
 	endtoend.RequireSavedWrites(t, d.OpenSession(0), saved)
-	d.distributeTrust(revokedOnDisk)
-	d.requireRefusal("revoked", 0, "kv", "get", versionedKey, "--config", revokedOnDisk)
+	d.distributeTrust(revoked)
+	d.requireRefusal("revoked", 0, "kv", "get", versionedKey, "--config", revoked)
 	d.RequireCommand(0, "backup", "create", d.getPath("restored.backup"))
+}
+
+// requireRefusedRenewal requires that the issuer's new CA does not certify the holder of an earlier credential.
+func (d *drill) requireRefusedRenewal(configPath string) {
+	settings, err := config.LoadClient(configPath)
+	require.NoError(d.t, err)
+	credential, err := config.LoadCredential(settings.CredentialFile)
+	require.NoError(d.t, err)
+	trust, err := config.LoadTrust(d.Companies[0].TrustPath)
+	require.NoError(d.t, err)
+	issuer := issuerapi.NewCaller(issuerapi.Config{
+		Address: d.Companies[0].IssuerAddress, ClusterID: trust.ClusterID, Members: trust.Members, Company: "org1",
+	})
+	defer issuer.Close()
+	_, err = issuer.Renew(endtoend.NewContext(d.t), credential, credential.Signer)
+	require.ErrorIs(d.t, err, issuerapi.ErrDenied)
 }
 
 // waitForSurvivors returns a sequence number after all earlier writes that org6 and org7 have executed.

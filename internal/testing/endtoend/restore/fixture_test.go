@@ -107,13 +107,7 @@ func (d *drill) requireRemovalSurvivesRestore(source string) {
 	for _, member := range members {
 		d.RequireCommand(member, d.buildApplyCommand(member, source, 0, 1, 2, 3, 4)...)
 	}
-	d.StartIssuers(members...)
-	d.StartReplicas(members[:5]...)
-	for _, member := range members[5:] {
-		require.NoError(t, d.Companies[member].Replica.Start()) // It may not listen before the confirmation.
-		d.RequireCommand(member, d.buildRootCommand(member, "confirm")...)
-	}
-	d.waitUntilServing()
+	d.resumeCompanies(members...)
 	require.Equal(t, "first value", d.RequireCommand(0, "kv", "get", "org1/default/in-checkpoint"))
 	d.distributeTrust(d.Companies[6].ClientConfigPath)
 	require.Equal(t, 5, d.RunCommand(6, "kv", "put", "org7/default/key", "value").ExitStatus)

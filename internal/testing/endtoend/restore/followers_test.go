@@ -61,14 +61,14 @@ func (f *followers) waitForMatch(name, pattern string) (match string) {
 	return match
 }
 
-// waitForValue reads through the agent with its first token.
+// waitForValue reads through the agent with the token in its file.
 func (f *followers) waitForValue(value string) {
 	f.waitForMatch("files/versioned", "^"+value+"$")
 	f.waitForMatch("exec.log", "started "+value)
 	endtoend.WaitUntil(f.t, func() error {
 		request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, "http://"+f.agentAddress+"/v1/org1/data/default/versioned", nil)
 		require.NoError(f.t, err)
-		request.Header.Set("X-Vault-Token", f.secret)
+		request.Header.Set("X-Vault-Token", f.waitForMatch("agent.token", `\S+`))
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			return err
@@ -95,6 +95,7 @@ func (f *followers) waitForAgentHealth(expectedStatus int) {
 func (f *followers) waitForRestore(value string) {
 	f.waitForAgentHealth(http.StatusOK)
 	f.waitForValue(value)
+	require.NotEqual(f.t, f.secret, f.waitForMatch("agent.token", `\S+`), "a token from before the restore has access")
 	f.waitForMatch("watch.log", "The cluster was restored.*\nWatching")
 	f.waitForMatch("audit.log", `(?s)new cluster ID.*"action":"get"[^\n]*`+versionedKey)
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -41,10 +40,13 @@ type reader struct {
 	member, owner         int
 	principal, configPath string
 	isWithdrawn           bool
+	// earlierConfigPaths hold the workload's credentials from before each restore, which must never have access.
+	earlierConfigPaths []string
 }
 
-// runbookModel runs the documented commands, and tracks what they must leave. All grants precede the first backup, so
-// each reader must have access exactly until its withdrawal.
+// runbookModel runs the documented commands, and tracks what they must leave. All grants precede the first backup, and
+// each owner omits the withdrawn ones from its access file, so each reader must have access exactly until its
+// withdrawal.
 type runbookModel struct {
 	*drill
 	random  *rand.Rand
@@ -57,10 +59,11 @@ type runbookModel struct {
 	isBackupRestored bool
 	// applyArguments follow the company's directory in the last restore's `restore apply`.
 	applyArguments []string
-	// authorityFlags name the subject's earlier CAs that stay valid.
-	authorityFlags []string
-	hasNewKeys     bool
-	killsCommands  bool
+	// accessFiles holds each owner's result of `restore export-access`.
+	accessFiles map[int]string
+	// hasMissedRestore is set while the subject has yet to follow the last restore.
+	hasMissedRestore bool
+	killsCommands    bool
 }
 
 // runbookStep is enabled in the listed states of the subject.
@@ -83,26 +86,17 @@ var (
 		"stop":                    {servingState, (*runbookModel).stopSubject},
 		"reissue":                 {servingState, (*runbookModel).reissueSubject},
 		"replace-root":            {servingState, (*runbookModel).replaceSubjectRoot},
-		"confirm-again":           {servingState, (*runbookModel).repeatConfirmations},
 		"remove":                  {[]subjectState{subjectServing, subjectAbsent}, (*runbookModel).removeSubject},
 		"rejoin":                  {[]subjectState{subjectAbsent}, (*runbookModel).rejoinSubject},
 		"return":                  {[]subjectState{subjectRemoved}, (*runbookModel).returnSubject},
 	}
 )
 
-func TestRunbookSequences(t *testing.T) {
-	for _, sequence := range []string{
-		"withdraw-without-issuer remove return restore-backup confirm-again",
-		"withdraw remove restore-backup return",
-		"withdraw stop restore-backup restore-backup remove return",
-	} {
-		t.Run(sequence, func(t *testing.T) {
-			t.Parallel()
-			m := startRunbookModel(t, 1, 1)
-			for name := range strings.FieldsSeq(sequence) {
-				m.runStep(name)
-			}
-		})
+// `make test-runbooks` has further sequences.
+func TestRunbookSequence(t *testing.T) {
+	m := startRunbookModel(t, 1, 1)
+	for name := range strings.FieldsSeq("withdraw-without-issuer stop restore-backup restore-backup remove return") {
+		m.runStep(name)
 	}
 }
 
@@ -127,19 +121,16 @@ func TestRandomRunbookSteps(t *testing.T) {
 func startRunbookModel(t *testing.T, seed uint64, withdrawableCount int) *runbookModel {
 	m := &runbookModel{
 		drill:  &drill{Cluster: endtoend.StartCluster(t, endtoend.Options{}), t: t, directory: t.TempDir()},
-		random: rand.New(rand.NewPCG(seed, 0)), values: map[int]string{},
+		random: rand.New(rand.NewPCG(seed, 0)), values: map[int]string{}, accessFiles: map[int]string{},
 	}
 	m.putValues()
 	for _, owner := range m.listOwners() {
 		company := m.Companies[owner]
 		for index := range withdrawableCount + 1 {
 			name := fmt.Sprintf("workload%02d", index)
-			directory, tokenPath := m.getPath("%s-%s", company.Name, name), m.getPath("token")
-			require.NoError(t, os.WriteFile(tokenPath, []byte(m.RequireCommand(owner, "workload", "token", name)), 0o600))
-			m.RequireCommand(owner, "workload", "enroll", "--trust", company.TrustPath, "--issuer", company.IssuerAddress,
-				"--token-file", tokenPath, "--dir", directory)
 			m.addReader(&reader{
-				member: owner, owner: owner, principal: company.Name + "/" + name, configPath: directory + "/client.toml",
+				member: owner, owner: owner, principal: company.Name + "/" + name,
+				configPath: m.enrollInDirectory(owner, name, t.TempDir()),
 			})
 		}
 		for _, grantee := range []int{ownerMember, granteeMember, subjectMember} {
@@ -184,6 +175,10 @@ func (m *runbookModel) runStep(name string) {
 	for _, checked := range m.readers {
 		if !slices.Contains(serving, checked.member) {
 			continue
+		}
+		for _, path := range checked.earlierConfigPaths {
+			_, err := m.readValue(&reader{owner: checked.owner, configPath: path})
+			require.ErrorIs(m.t, err, client.ErrDenied, "%s of %+v", path, *checked)
 		}
 		if checked.isWithdrawn {
 			_, err := m.readValue(checked)

@@ -2,7 +2,6 @@ package restore_test
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -19,20 +18,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 )
 
-func (m *runbookModel) getCompanyPath(member int, name string) string {
-	return filepath.Join(m.Companies[member].Directory, name)
-}
-
 func (m *runbookModel) loadTrust(member int) *config.Trust {
 	trust, err := config.LoadTrust(m.Companies[member].TrustPath)
 	require.NoError(m.t, err)
 	return trust
-}
-
-func (m *runbookModel) copyFile(sourcePath, destinationPath string) {
-	content, err := os.ReadFile(sourcePath)
-	require.NoError(m.t, err)
-	require.NoError(m.t, config.WriteFile(destinationPath, content, config.PrivateFileMode))
 }
 
 // runRepeatableCommand is RequireCommand. If killsCommands, it first kills a run of the command at a random time.
@@ -93,14 +82,20 @@ func (m *runbookModel) restoreCluster(hasSurvivor bool) {
 	m.applyArguments = []string{"--plan", m.getPath("plan.bin"), "--source", source}
 	for _, member := range members {
 		m.sendTrust(member)
-		flags := append(m.listAuthorityFlags(member), "--accept-uncertified", digest)
-		m.runRepeatableCommand(member, m.buildApproveCommand(member, source, flags...)...)
+		m.runRepeatableCommand(member, m.buildApproveCommand(member, source, "--accept-uncertified", digest)...)
 		m.applyArguments = append(m.applyArguments, m.getPath("%d.approval", member))
 	}
 	for _, member := range members {
 		m.applyRestore(member)
 	}
-	m.startCompanies(members...)
+	// All grants precede the first backup, whereas the source of a further restore may have none.
+	for _, owner := range []int{ownerMember, subjectMember} {
+		if m.accessFiles[owner] == "" {
+			m.accessFiles[owner] = m.exportAccess(ownerMember, owner, source)
+		}
+	}
+	m.hasMissedRestore = m.subject != subjectServing
+	m.resumeAccess(members...)
 }
 
 func (m *runbookModel) applyRestore(member int, flags ...string) {
@@ -115,77 +110,53 @@ func (m *runbookModel) sendTrust(member int) {
 	require.NoError(m.t, config.SaveTrust(m.Companies[member].TrustPath, trust))
 }
 
-func (m *runbookModel) listAuthorityFlags(member int) []string {
-	if member != subjectMember {
-		return nil
-	}
-	return slices.Clone(m.authorityFlags)
-}
-
-// startCompanies starts the servers of members, and follows steps 8 to 11 of the restore if there was one.
+// startCompanies starts the servers of members, and waits until they vote.
 func (m *runbookModel) startCompanies(members ...int) {
 	m.StartIssuers(members...)
-	for _, member := range members {
-		require.NoError(m.t, m.Companies[member].Replica.Start()) // It may not listen before its confirmation.
-	}
-	if m.applyArguments != nil {
-		for _, member := range members {
-			m.confirmRestore(member)
-		}
-	}
+	m.StartReplicas(members...)
 	require.NoError(m.t, m.WaitUntilReady(endtoend.NewContext(m.t), m.listServingMembers()...))
+	m.RequireCommand(ownerMember, "member", "list")
+}
+
+// resumeAccess follows the steps of the restore after `restore apply`.
+func (m *runbookModel) resumeAccess(members ...int) {
+	m.reissueCredentials(members...)
+	m.startCompanies(members...)
+	m.publishKeys(members...)
+	for _, owner := range m.listOwners() {
+		if slices.Contains(members, owner) {
+			m.enrollAgain(owner)
+		}
+		m.applyReviewedAccess(owner)
+	}
+}
+
+// enrollAgain gives each of the owner's workloads a new credential, unless its ID is revoked.
+func (m *runbookModel) enrollAgain(owner int) {
 	for _, workload := range m.readers {
-		if workload.member == workload.owner {
-			m.distributeTrust(workload.configPath)
+		if workload.owner != owner || workload.member != owner {
+			continue
 		}
-	}
-	if m.hasNewKeys && slices.Contains(members, subjectMember) {
-		descriptionPath := m.getCompanyPath(subjectMember, provisioning.DescriptionFile)
-		m.RequireCommand(subjectMember, "company", "publish-keys", descriptionPath)
-	}
-	for _, owner := range m.listOwners() {
-		m.RequireCommand(owner, "company", "rewrap")
-	}
-}
-
-type holdList struct {
-	IsConfirmed bool                               `json:"is_confirmed"`
-	Holds       []struct{ ID, Description string } `json:"holds"`
-}
-
-// confirmRestore confirms if that is due, and clears the holds on the readers that were never withdrawn.
-func (m *runbookModel) confirmRestore(member int) {
-	endtoend.WaitUntil(m.t, func() error {
-		if member != subjectMember || m.loadTrust(ownerMember).Members.IsVoter(member) {
-			return nil
+		workload.earlierConfigPaths = append(workload.earlierConfigPaths, workload.configPath)
+		for _, path := range workload.earlierConfigPaths {
+			m.distributeTrust(path)
 		}
-		m.RequireCommand(ownerMember, "member", "list")
-		return errors.New("org7 is a candidate, whose operator is refused")
-	})
-	list := runForJSON[holdList](m.drill, member, m.buildRootCommand(member, "holds")...)
-	if !list.IsConfirmed {
-		m.runRepeatableCommand(member, m.buildRootCommand(member, "confirm", m.listAuthorityFlags(member)...)...)
-		list = runForJSON[holdList](m.drill, member, m.buildRootCommand(member, "holds")...)
-	}
-	for _, hold := range list.Holds {
-		isCorrect := slices.ContainsFunc(m.readers, func(held *reader) bool {
-			company, name, _ := strings.Cut(held.principal, "/")
-			return held.owner == member && held.isWithdrawn && strings.Contains(hold.Description, company+".example/"+name+`"`)
-		})
-		if !isCorrect {
-			m.t.Log("clear", hold.Description)
-			m.RequireCommand(member, m.buildRootCommand(member, "confirm", "--clear", hold.ID)...)
+		_, name, _ := strings.Cut(workload.principal, "/")
+		if m.RunCommand(owner, "workload", "token", name).ExitStatus == 0 {
+			workload.configPath = m.enrollInDirectory(owner, name, m.t.TempDir())
 		}
 	}
 }
 
-func (m *runbookModel) repeatConfirmations() {
-	if m.applyArguments == nil {
-		return
+// applyReviewedAccess applies the owner's access file from the first restore, except the withdrawn ones.
+func (m *runbookModel) applyReviewedAccess(owner int) {
+	var withdrawn []string
+	for _, reviewed := range m.readers {
+		if reviewed.owner == owner && reviewed.isWithdrawn {
+			withdrawn = append(withdrawn, reviewed.principal)
+		}
 	}
-	for _, owner := range m.listOwners() {
-		m.RequireCommand(owner, m.buildRootCommand(owner, "confirm")...)
-	}
+	m.applyAccess(owner, m.accessFiles[owner], withdrawn...)
 }
 
 func (m *runbookModel) stopSubject() {
@@ -194,18 +165,23 @@ func (m *runbookModel) stopSubject() {
 	m.subject = subjectAbsent
 }
 
-func (m *runbookModel) hasSubjectMissedRestore() bool {
-	return m.loadTrust(subjectMember).ClusterID != m.loadTrust(ownerMember).ClusterID
+func (m *runbookModel) startSubject() {
+	if m.subject = subjectServing; m.hasMissedRestore {
+		m.hasMissedRestore = false
+		m.resumeAccess(subjectMember)
+		return
+	}
+	m.startCompanies(subjectMember)
+	m.RequireCommand(ownerMember, "company", "rewrap")
 }
 
 // rejoinSubject ends the absence of a voter, which follows the restore from step 7 on if it has missed any.
 func (m *runbookModel) rejoinSubject() {
-	if m.hasSubjectMissedRestore() {
+	if m.hasMissedRestore {
 		m.sendTrust(subjectMember)
 		m.applyRestore(subjectMember, "--discard-later-writes")
 	}
-	m.subject = subjectServing
-	m.startCompanies(subjectMember)
+	m.startSubject()
 }
 
 func (m *runbookModel) removeSubject() {
@@ -222,21 +198,17 @@ func (m *runbookModel) removeSubject() {
 // returnSubject follows "The return of a removed company" in docs/operations/governance.md.
 func (m *runbookModel) returnSubject() {
 	m.decideChange("member", "add", m.getCompanyPath(subjectMember, provisioning.DescriptionFile))
-	if m.hasSubjectMissedRestore() {
+	if m.hasMissedRestore {
 		m.runRepeatableCommand(subjectMember, "company", "enter", "--dir", m.Companies[subjectMember].Directory,
 			"--genesis", m.getCompanyPath(ownerMember, provisioning.GenesisFile), "--trust", m.Companies[ownerMember].TrustPath)
 	} else {
 		m.sendTrust(subjectMember)
 	}
-	m.subject = subjectServing
-	m.startCompanies(subjectMember)
+	m.startSubject()
 }
 
 // reissueSubject is a routine renewal of the issuer's CA, under which the workloads keep their access.
 func (m *runbookModel) reissueSubject() {
-	previousPath := filepath.Join(m.t.TempDir(), "authority.pem")
-	m.copyFile(m.getCompanyPath(subjectMember, provisioning.IssuerAuthorityFile), previousPath)
-	m.authorityFlags = append(m.authorityFlags, "--ca", previousPath)
 	m.RequireCommand(subjectMember, "company", "reissue", "--keep-previous", "--dir", m.Companies[subjectMember].Directory,
 		"--root", m.getCompanyPath(subjectMember, provisioning.RootFile))
 	m.restartSubjectWithNewKeys()
@@ -255,7 +227,6 @@ func (m *runbookModel) replaceSubjectRoot() {
 		return err
 	}))
 	m.RequireCommand(subjectMember, "member", "list")
-	m.authorityFlags = nil
 	for _, ended := range m.readers {
 		ended.isWithdrawn = ended.isWithdrawn || strings.HasPrefix(ended.principal, subjectName+"/")
 	}
@@ -264,6 +235,7 @@ func (m *runbookModel) replaceSubjectRoot() {
 
 func (m *runbookModel) restartSubjectWithNewKeys() {
 	m.stopSubject()
-	m.hasNewKeys = true
 	m.rejoinSubject()
+	m.publishKeys(subjectMember)
+	m.RequireCommand(subjectMember, "company", "rewrap")
 }

@@ -195,31 +195,3 @@ func (d *drill) expireGrant(prefix, grantee, configPath string) {
 	}
 	require.Equal(d.t, 5, d.RunCommand(0, "kv", "watch", prefix, "--config", configPath).ExitStatus)
 }
-
-// All disks are lost, so only the issuer's journal has the administrator's withdrawals.
-func TestRestoreKeepsAdministratorsWithdrawalsOnScopes(t *testing.T) {
-	d := &drill{Cluster: endtoend.StartCluster(t, endtoend.Options{}), t: t, directory: t.TempDir()}
-	const prefix, key = "org1/default/pay/", "org1/default/pay/db"
-	source, configs := d.getPath("certified.backup"), map[string]string{}
-	d.RequireCommand(0, "kv", "put", key, "value")
-	for _, name := range []string{"lead", "kept", "removed", "shortened"} {
-		configs[name] = d.enrollWithoutGrant(name)
-		d.RequireCommand(0, "namespace", "grant", prefix, "org1/"+name)
-	}
-	d.RequireCommand(0, "namespace", "grant", "org1/default", "org1/lead", "--permission", "admin")
-	d.RequireCommand(0, "namespace", "grant", "org1", "org1/removed", "--permission", "audit")
-	d.RequireCommand(0, "backup", "create", source)
-	d.RequireCommand(0, "namespace", "revoke", prefix, "org1/removed", "--config", configs["lead"])
-	d.RequireCommand(0, "namespace", "grant", prefix, "org1/shortened", "--ttl", "1h", "--config", configs["lead"])
-	d.RequireCommand(0, "namespace", "revoke", "org1", "org1/removed")
-
-	d.destroyDisks()
-	d.WipeReplicas(5, 6)
-	d.restoreStoppedCluster(source)
-	d.distributeTrust(slices.Collect(maps.Values(configs))...)
-	require.Equal(t, "value", d.RequireCommand(0, "kv", "get", key, "--config", configs["kept"]))
-	for _, name := range []string{"removed", "shortened"} {
-		require.Equal(t, 5, d.RunCommand(0, "kv", "get", key, "--config", configs[name]).ExitStatus, name)
-	}
-	require.Equal(t, 5, d.RunCommand(0, "audit", "--config", configs["removed"]).ExitStatus)
-}
