@@ -78,3 +78,7 @@ Recovery drops shares that fail their commitments, interpolates t, derives all n
 | 3 | 530 to 765 |
 
 That is two writes, two reads and up to 200 ms of polling. A request that gets all its approvals within a second of being filed can wait up to 800 ms longer, until the issuers' idle poll has seen it.
+
+## A restore with real processes
+
+Run once, with the restore drill's steps: a backup with one pending and one decided request, five disks destroyed, and a restore. Both IDs then gave exit status 3, and a new request released the value. `TestE6RestoreKeepsSecretsAndNoRequest` checks the same on the state machine.

@@ -1,7 +1,6 @@
 package escrow
 
 import (
-	"crypto/rand"
 	"slices"
 	"strings"
 	"testing"
@@ -41,7 +40,7 @@ func (f *fixture) newRelease() *release {
 		Reports: slices.Repeat([]wire.EscrowReport{ConvertToReport(true)}, 7),
 	})
 	require.NoError(f, err)
-	r.key, err = envelope.NewPrivateWrappingKey(rand.Reader)
+	r.key, err = envelope.NewPrivateWrappingKey(f.random)
 	require.NoError(f, err)
 	r.terms = Terms{
 		ClusterID: f.Genesis.ClusterID, Action: wire.EscrowAction_ESCROW_ACTION_RELEASE, Reason: "test",
@@ -54,7 +53,7 @@ func (f *fixture) newRelease() *release {
 func (r *release) buildRequest(requester pkitest.Key) {
 	var err error
 	r.terms.Requester = requester.Identity.ID
-	r.request, _, err = BuildRequest(rand.Reader, r.secret, r.terms, requester.Credential)
+	r.request, _, err = BuildRequest(r.random, r.secret, r.terms, requester.Credential)
 	require.NoError(r, err)
 	record := r.request.Record
 	record.Wraps = r.version.Wraps

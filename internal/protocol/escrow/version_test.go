@@ -1,10 +1,10 @@
 package escrow
 
 import (
-	"crypto/rand"
 	"maps"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -28,11 +28,14 @@ type fixture struct {
 	*pkitest.Cluster
 	members  *membership.MemberList
 	template *wire.EscrowHeader
+	// random is seeded, so that each process of a fuzz run builds the same secret and request.
+	random *rand.ChaCha8
 }
 
 func newFixture(t testing.TB, memberCount int) *fixture {
 	cluster := pkitest.NewCluster(pkitest.Options{MemberCount: memberCount})
 	f := &fixture{TB: t, Cluster: cluster, members: cluster.Genesis.Epoch.MemberList}
+	f.random = rand.NewChaCha8([32]byte{})
 	f.template = &wire.EscrowHeader{
 		OriginClusterId: cluster.Genesis.ClusterID[:], Name: testName, Version: 1,
 		Policy: &wire.EscrowPolicy{ApprovalCount: 4}, Threshold: uint32(ComputeThreshold(f.members)),
@@ -45,7 +48,7 @@ func newFixture(t testing.TB, memberCount int) *fixture {
 }
 
 func (f *fixture) encryptValue() *wire.EscrowVersion {
-	version, err := EncryptValue(rand.Reader, f.template, []byte(testValue))
+	version, err := EncryptValue(f.random, f.template, []byte(testValue))
 	require.NoError(f, err)
 	return version
 }
@@ -110,11 +113,11 @@ func TestE2ThresholdResistsAndSparesFaultyMembers(t *testing.T) {
 
 func TestE5InconsistentSharesFailForEverySubset(t *testing.T) {
 	f := newFixture(t, 7)
-	key, err := generateKey(rand.Reader)
+	key, err := generateKey(f.random)
 	require.NoError(t, err)
-	otherKey, err := generateKey(rand.Reader)
+	otherKey, err := generateKey(f.random)
 	require.NoError(t, err)
-	ciphertext, err := envelope.EncryptValue(rand.Reader, deriveValueKey(key), testName, []byte(testValue))
+	ciphertext, err := envelope.EncryptValue(f.random, deriveValueKey(key), testName, []byte(testValue))
 	require.NoError(t, err)
 	own, other := splitKey(key, 4, 7), splitKey(otherKey, 4, 7)
 	for name, shares := range map[string][]share{
