@@ -89,7 +89,8 @@ func TestD1FalseReportFailsNoReadAndLaterOnesAreIgnored(t *testing.T) {
 	c.requirePut(reader, "value")
 	require.NoError(t, reader.Prefetch(c.ctx, "org1/default"))
 	const absentVersion = 1000
-	require.False(t, reader.IgnoresMissingKeyReports(testKey))
+	// The first fetch, which the put has started, must have ended.
+	require.Eventually(t, func() bool { return !reader.IgnoresMissingKeyReports(testKey) }, testTimeout, time.Millisecond)
 	c.withholdQuorumUntilFetch(selectVersion(absentVersion), claimDataKeyVersion(absentVersion))
 	c.requireValue(reader, "value")
 	require.Eventually(t, func() bool { return reader.IgnoresMissingKeyReports(testKey) }, testTimeout, time.Millisecond)

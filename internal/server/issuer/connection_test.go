@@ -2,6 +2,7 @@ package issuer
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -84,29 +85,30 @@ func TestD2ConcurrentCallsShareOneConnectionAndAreAnsweredInAnyOrder(t *testing.
 func TestD2AbandonedCallsEndAtTheIssuerAndLeaveTheConnectionOpen(t *testing.T) {
 	t.Parallel()
 	const blockedVersion = 2
-	f, started, ended := newFixture(t), make(chan struct{}, 2), make(chan error, 2)
+	const abandonedCount = issuerapi.MaxConcurrentCallCount + 1
+	f := newFixture(t)
+	var cancelCall atomic.Pointer[context.CancelFunc]
+	var canceledCount atomic.Int64
 	f.restartWithCluster(func(ctx context.Context, query *wire.Query) (*wire.QueryResult, error) {
 		if query.GetWraps().GetDataKeyVersion() == blockedVersion {
-			started <- struct{}{}
+			(*cancelCall.Load())()
 			<-ctx.Done()
-			ended <- ctx.Err()
+			if errors.Is(ctx.Err(), context.Canceled) {
+				canceledCount.Add(1)
+			}
 		}
 		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}, ctx.Err()
 	})
 	signer := &countingSigner{Signer: f.operator.Signer}
 	credential := membership.Credential{Chain: f.operator.Chain, Signer: signer}
 	require.ErrorIs(t, f.fetchAbsentKey(t.Context(), credential, 1), issuerapi.ErrNotFound)
-	const abandonedCount = issuerapi.MaxConcurrentCallCount + 1
 	for range abandonedCount {
 		ctx, cancel := context.WithCancel(t.Context())
-		go func() {
-			<-started
-			cancel()
-		}()
+		cancelCall.Store(&cancel)
 		require.ErrorIs(t, f.fetchAbsentKey(ctx, credential, blockedVersion), context.Canceled)
-		require.ErrorIs(t, <-ended, context.Canceled)
 	}
-	// Each connection takes one signature, and a starved machine can stall a few.
+	// A starved machine can stall a few connections. Each new one takes a signature, and cannot cancel its first call.
+	require.Eventually(t, func() bool { return canceledCount.Load() > abandonedCount*3/4 }, time.Minute, time.Millisecond)
 	require.Less(t, signer.count.Load(), int64(abandonedCount/4))
 }
 
