@@ -24,15 +24,6 @@ func (c *testCluster) buildReturnSteps(member int) []*wire.MemberListStep {
 	}
 }
 
-func (c *testCluster) applySteps(members *membership.MemberList, steps ...*wire.MemberListStep) *membership.MemberList {
-	for _, step := range steps {
-		var err error
-		members, err = members.ApplyStep(step)
-		require.NoError(c, err)
-	}
-	return members
-}
-
 // It applies every valid sequence of up to five of these steps.
 func TestFindReturnsMissesNoReturnAndAttestsNoOther(t *testing.T) {
 	c := newTestCluster(t)
