@@ -81,4 +81,4 @@ That is two writes, two reads and up to 200 ms of polling. A request that gets a
 
 ## A restore with real processes
 
-Run once, with the restore drill's steps: a backup with one pending and one decided request, five disks destroyed, and a restore. Both IDs then gave exit status 3, and a new request released the value. `TestE6RestoreKeepsSecretsAndNoRequest` checks the same on the state machine.
+Run before and after restores began to replace every issuer, with the restore drill's steps: a backup with one pending and one decided request, five disks destroyed, and a restore. Both IDs then gave exit status 3, and a new request released the value. Since that change, `escrow list` marks every restored secret, because all wrapping keys are replaced. `TestE6RestoreKeepsSecretsAndNoRequest` checks the same on the state machine.
