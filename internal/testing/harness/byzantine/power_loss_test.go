@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
@@ -182,6 +183,19 @@ func runPowerLoss(t *testing.T, finalMode string) {
 		require.Positive(t, setMode(m, "").EffectCount)
 	}
 	if finalMode == workload.DenyWrites {
-		require.Positive(t, session.GetClient().GetStatistics().OutvotedReadReplyCount, "R3 rejected no denial")
+		require.Positive(t, countOutvotedReads(ctx, t, session), "R3 rejected no denial")
 	}
+}
+
+// countOutvotedReads asks the party that compares the members' answers in this build.
+func countOutvotedReads(ctx context.Context, t *testing.T, session *client.Session) (outvotedCount uint64) {
+	if !buildinfo.UsesExchange {
+		return session.GetClient().GetStatistics().OutvotedReadReplyCount
+	}
+	status, err := session.GetStatus(ctx)
+	require.NoError(t, err)
+	for _, member := range status.Members {
+		outvotedCount += member.Counters["gateway.outvoted_read"]
+	}
+	return outvotedCount
 }
