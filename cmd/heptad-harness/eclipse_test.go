@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/testing/harness/proxy"
@@ -170,7 +171,9 @@ func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing
 		} else { // Without a quorum of connections, or with a full window, it was not sent.
 			require.ErrorIs(t, writeErr, client.ErrNoQuorum, "P1 violated: an eclipsed client accepted a receipt")
 		}
-		if strings.Contains(err.Error(), fmt.Sprintf("matching replies: %d;", matchCount)) {
+		// With independent requests, the host sees only the statements that its gateway has put into a decision.
+		hasMatches := strings.Contains(err.Error(), fmt.Sprintf("matching replies: %d;", matchCount))
+		if hasMatches || buildinfo.UsesExchange {
 			staleMatchCount++
 		}
 		statistics, details := c.victim.GetClient().GetStatistics(), c.requireNoForgedExecution(t).Details
@@ -186,7 +189,7 @@ func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing
 			"write replies forged by the proxy": details["forged_write_reply"],
 		} {
 			if count == 0 {
-				unmet = errors.Join(unmet, fmt.Errorf("count is 0: %s", name))
+				unmet = errors.Join(unmet, fmt.Errorf("count is 0: %s, details=%v", name, details))
 			}
 		}
 		return unmet

@@ -86,11 +86,27 @@ func (g *Gateway) assembleForHost(ctx context.Context, conn *transport.Conn) {
 			return
 		}
 		h.runTurn(func() {
-			if host.HandleMessage(time.Now(), message) != nil {
+			if host.HandleMessage(time.Now(), g.lowerQuorumSizes(message)) != nil {
 				conn.Close()
 			}
 		})
 	}
+}
+
+// lowerQuorumSizes applies QuorumSize to the requests in a host's message.
+func (g *Gateway) lowerQuorumSizes(message []byte) (lowered []byte) {
+	if g.QuorumSize == 0 {
+		return message
+	}
+	for len(message) > 0 {
+		kind, payload, rest, _ := exchange.CutItem(message) // The host under test has encoded it.
+		if request := (&wire.HostRequest{}); kind == exchange.KindRequest && request.UnmarshalVT(payload) == nil {
+			request.QuorumSize = min(request.QuorumSize, uint32(g.QuorumSize))
+			payload = wire.Encode(request)
+		}
+		lowered, message = exchange.AppendItem(lowered, kind, exchange.Bytes(payload)), rest
+	}
+	return lowered
 }
 
 func (h *hostAssembler) addLink(member int) {

@@ -25,6 +25,8 @@ type Gateway struct {
 	ServeChannel func(member int, conn *Conn)
 	// InterceptHandshake, if set, reports whether it has taken over a handshake. That channel's records are dropped.
 	InterceptHandshake func(member int, pipe *gatewaynet.Pipe) bool
+	// QuorumSize, unless it is zero, replaces the larger one of each independent request.
+	QuorumSize int
 
 	// channels holds each *Conn by its ID, so that a host can attach it on another connection.
 	channels   sync.Map

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -69,6 +70,7 @@ func (f *activeFault) serveAsGateway(link Link, conn *transport.Conn) {
 			gateway.Reachable.Add(link.Destination)
 		}
 	}
+	gateway.QuorumSize = f.genesis.Epoch.GetFaultCount() // A correct gateway would keep the twins' answers from the host.
 	gateway.ServeHost(f.ctx, conn)
 }
 
@@ -97,6 +99,10 @@ func (f *activeFault) serveHost(member int, host *channeltest.Conn) {
 		switch body := message.Body.(type) {
 		case *wire.ClientMessage_Ping:
 			err = host.Send(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_Pong{Pong: true}})
+		case *wire.ClientMessage_OpenSession:
+			if buildinfo.UsesExchange { // Its request has no answer without the proof's result.
+				err = host.Send(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_ResumptionToken{}})
+			}
 		case *wire.ClientMessage_Read:
 			if err = rewriteFrame(body.Read); err == nil {
 				err = replica.Send(&message)
