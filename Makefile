@@ -87,14 +87,17 @@ test-packages-split: test-packages test-end-to-end-run test-end-to-end-skip
 test-end-to-end-%:
 	go test -timeout 30m -$* '^Test[A-Q]' ./internal/testing/endtoend
 
-# Upgrades clusters of v0.5.0's and v0.4.0's binaries to this tree's. Needs a git clone that has both commits.
+# Each upgrades a cluster of a released binary to this tree's, and needs a git clone that has its commit: test-upgrade
+# from v0.4.0, and test-upgrade-exchange from v0.5.0 to a build with the tag exchange, which has another client protocol.
 RELEASED_BINARY := $(PEER_DIRECTORY)/heptad-1a3c190430d9fc6ad2821f4d9c53b28bbe08d7e6
 EARLIER_BINARY := $(PEER_DIRECTORY)/heptad-ef215f95bc2e42e080e2b5202992eba7655ad6b8
-.PHONY: install-released test-upgrade
-install-released: $(RELEASED_BINARY) $(EARLIER_BINARY)
+UPGRADE_TEST = -count=1 -timeout 20m -run '^TestReleased' ./internal/testing/endtoend/upgrade
+.PHONY: install-released test-upgrade test-upgrade-exchange
+install-released: $(EARLIER_BINARY)
 test-upgrade: install-released
-	go test -count=1 -v -tags exchange -run '^TestReleased' ./internal/testing/endtoend/upgrade \
-		-released-binary "$(RELEASED_BINARY)" -earlier-binary "$(EARLIER_BINARY)"
+	go test $(UPGRADE_TEST) -earlier-binary "$(EARLIER_BINARY)"
+test-upgrade-exchange: $(RELEASED_BINARY)
+	go test -v -tags exchange $(UPGRADE_TEST) -released-binary "$(RELEASED_BINARY)"
 $(RELEASED_BINARY) $(EARLIER_BINARY): $(PEER_DIRECTORY)/heptad-%:
 	set -e; source_directory=$$(mktemp -d); trap 'rm -rf "$$source_directory"' EXIT; \
 	git archive --output "$$source_directory/source.tar" $*; \

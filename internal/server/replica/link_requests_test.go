@@ -96,7 +96,8 @@ func TestBadRequestsHarmNoOtherLink(t *testing.T) {
 
 	stranger := f.connectStranger()
 	large := &wire.RequestContent{Class: classBulk, Control: make([]byte, exchange.MaxAnonymousContentBytes+1)}
-	require.Equal(t, wire.Rejection_REJECTION_MALFORMED, stranger.receiveReply(stranger.sendRequest(large)).answer.Rejection)
+	reply := stranger.receiveReply(stranger.sendRequest(large))
+	require.Equal(t, wire.Rejection_REJECTION_MALFORMED, reply.answer.Rejection)
 	bystander.requireResult(bystander.sendGet(1, 0))
 }
 

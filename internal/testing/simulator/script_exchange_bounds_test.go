@@ -64,7 +64,8 @@ func TestF3BacklogOfLargeWritesReachesTheMembersOnce(t *testing.T) {
 // The timeout of a write includes its bytes at the minimum rate, which is 7.8 s here.
 func TestF1GatewayDelaysLargePutByOneTimeoutAtMost(t *testing.T) {
 	t.Parallel()
-	for delay, limit := range map[time.Duration]time.Duration{150 * time.Millisecond: time.Second, time.Hour: 9 * time.Second} {
+	limitsByDelay := map[time.Duration]time.Duration{150 * time.Millisecond: time.Second, time.Hour: 9 * time.Second}
+	for delay, limit := range limitsByDelay {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
 			t.Parallel()
 			s := startExchangeCluster(t)

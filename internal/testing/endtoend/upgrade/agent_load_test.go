@@ -207,7 +207,7 @@ func (l *agentLoad) requireSavedWrites() {
 	for _, name := range l.savedNames {
 		secret, err := l.session.Get(endtoend.NewContext(l.t), "org1/default/load/"+name)
 		require.NoError(l.t, err)
-		require.JSONEq(l.t, fmt.Sprintf(`{"value": %q}`, name), string(secret.Value))
+		require.Equal(l.t, name, string(secret.Value))
 	}
 	counter, err := l.session.Get(endtoend.NewContext(l.t), "org1/default/load/"+counterName)
 	require.NoError(l.t, err)

@@ -23,7 +23,10 @@ var (
 	earlierBinary  = flag.String("earlier-binary", "", "the absolute `path` of v0.4.0's heptad")
 )
 
-const releasedKey = "org1/default/released"
+const (
+	releasedKey   = "org1/default/released"
+	maxErrorBytes = 4 << 10
+)
 
 // releasedFixture is a cluster that a released binary has created. Its session has this build's client protocol.
 type releasedFixture struct {
@@ -31,12 +34,12 @@ type releasedFixture struct {
 	oldBinary, newBinary string
 }
 
-// runBinary runs a command as the operator of a company in clusterDirectory. The error includes the output.
+// runBinary runs a command as the operator of a company in clusterDirectory. The error includes the end of the output.
 func runBinary(binaryPath, clusterDirectory string, member int, arguments ...string) (string, error) {
 	configPath := filepath.Join(clusterDirectory, fmt.Sprint("org", member+1), "client.toml")
 	output, err := exec.Command(binaryPath, append(arguments, "--config", configPath)...).CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("heptad %v: %w: %s", arguments, err, output)
+		return "", fmt.Errorf("heptad %v: %w: %s", arguments, err, output[max(0, len(output)-maxErrorBytes):])
 	}
 	return string(output), nil
 }
@@ -60,7 +63,7 @@ func createReleasedCluster(t *testing.T, binaryPath string) string {
 // startReleasedCluster returns a serving cluster whose processes all run oldBinary.
 func startReleasedCluster(t *testing.T, oldBinary string) *releasedFixture {
 	if oldBinary == "" {
-		t.Skip("the flag with the released binary is not set: run `make test-upgrade`")
+		t.Skip("the flag with the released binary is not set: run `make test-upgrade test-upgrade-exchange`")
 	}
 	newBinary, err := exec.LookPath("heptad")
 	require.NoError(t, err)
