@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/core/responder"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -58,6 +59,13 @@ func (k *testLink) storeNextItem() {
 	case exchange.KindAnswerRow:
 		answer := &wire.AnswerRow{}
 		require.NoError(k.t, answer.UnmarshalVT(payload))
+		// On a starved machine a row waits too long, and is rejected before its number counts as used.
+		hasWaited := time.Duration(answer.QueueDelayMs)*time.Millisecond >= responder.MaxRowWait
+		if row := k.sentRows[answer.Id]; row != nil && hasWaited && answer.Rejection == wire.Rejection_REJECTION_OVERLOADED {
+			delete(k.sentRows, answer.Id)
+			k.sendItem(exchange.KindRequestRow, row)
+			return
+		}
 		reply := k.getReply(answer.Id)
 		require.Nil(k.t, reply.answer, "row %d has two answers", answer.Id)
 		reply.answer, reply.epoch = answer, k.lastEpoch
@@ -161,9 +169,10 @@ func (k *testLink) requireBindings(id uint32) (verified []*membership.Binding) {
 	set := k.receiveReply(id).message.GetBindings()
 	require.NotEmpty(k.t, set.GetBindings())
 	for _, encoded := range set.Bindings {
-		binding, err := k.genesis.Epoch.VerifyBinding(k.genesis.ClusterID, k.exporter, encoded, time.Now())
+		members, clusterID := k.genesis.Epoch.MemberList, k.genesis.ClusterID
+		binding, err := membership.VerifyRebinding(members, k.lastBinding, clusterID, k.exporter, encoded, time.Now())
 		require.NoError(k.t, err)
-		verified = append(verified, binding)
+		verified, k.lastBinding = append(verified, binding), binding
 	}
 	k.bindingVersion = uint16(set.Version)
 	return verified

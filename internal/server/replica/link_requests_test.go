@@ -109,7 +109,9 @@ func TestLinkThatIsNotReadDelaysNoOtherAndGetsEveryAnswer(t *testing.T) {
 	writeID := slow.sendWrite(request.Encoded)
 	var readIDs []uint32
 	for range readCount {
-		readIDs = append(readIDs, slow.sendGet(1, 0))
+		id := slow.sendGet(1, 0)
+		readIDs = append(readIDs, id)
+		delete(slow.sentRows, id) // Its rejection is final.
 	}
 	otherID := other.sendWrite(request.Encoded)
 	waitForEvents[node.RequestReceived](t, f.script, 1)
@@ -154,6 +156,7 @@ func FuzzRequestContent(f *testing.F) {
 			link.requireSessionResult(link.buildProof(1, fixture.cluster.Companies[1].Operator), reasonNone)
 		}
 		clear(link.replies)
+		clear(link.sentRows)
 		link.pushedMessages = nil
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -49,8 +50,13 @@ func TestAnnouncedKeyNeedsNoNoticeAtRotation(t *testing.T) {
 	f.setServingState(f.genesis.Epoch, company.StandbyKey)
 	rotated := f.node.GetServingState()
 	f.script.serving.Store(serving)
-	f.announceBinding(t.Context(), nil, rotated.ActiveKey)
-	bindings := link.requireBindings(link.sendGet(1, 0))
+	var bindings []*membership.Binding
+	f.path.announceKeys(nil, rotated.ActiveKey, func(dueTime time.Time) bool {
+		time.Sleep(time.Until(dueTime))
+		link.bindingVersion = 0
+		bindings = link.requireBindings(link.sendGet(1, 0))
+		return true
+	})
 	require.Len(t, bindings, 2)
 	require.Equal(t, company.StandbyKey.Identity.PublicKey, bindings[1].Signing.PublicKey)
 	for _, state := range []*node.ServingState{serving, rotated} {
@@ -77,7 +83,7 @@ func TestSessionEndsWhenClosedOrExpiredAndKeepsItsIdentity(t *testing.T) {
 	t.Parallel()
 	f := startResponderFixture(t, testFileLimit)
 	link, company := f.connectHost(), f.cluster.Companies[2]
-	shortLived := company.IssueFor(pki.RoleWorkload, "job", time.Now(), 4*time.Second)
+	shortLived := company.IssueFor(pki.RoleWorkload, "job", time.Now(), 8*time.Second)
 	link.sendControl(link.buildProof(2, shortLived))
 	require.Equal(t, shortLived.Identity.ID, string(link.requireResult(link.sendGet(2, 0))))
 

@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -34,6 +35,9 @@ type testLink struct {
 	requestCount uint64
 	// bindingVersion is the one that requests name.
 	bindingVersion uint16
+	lastBinding    *membership.Binding
+	// sentRows is by row ID.
+	sentRows map[uint32]*wire.RequestRow
 	// replies has what receiveReply has read, by row ID. pushedMessages have no request.
 	replies        map[uint32]*testReply
 	pushedMessages []*wire.MemberMessage
@@ -57,7 +61,8 @@ func (f *fixture) dialLink(key pkitest.Key) *testLink {
 		return nil
 	}
 	conn.SetOptions(gatewayloop.BuildLinkOptions(exchange.MaxReplyMessageBytes))
-	link := &testLink{fixture: f, conn: stripe.UpgradeDialed(conn, refuseStripe), replies: map[uint32]*testReply{}}
+	link := &testLink{fixture: f, conn: stripe.UpgradeDialed(conn, refuseStripe)}
+	link.replies, link.sentRows = map[uint32]*testReply{}, map[uint32]*wire.RequestRow{}
 	f.t.Cleanup(link.conn.Close)
 	return link
 }
@@ -146,7 +151,7 @@ func (k *testLink) buildProof(session uint32, key pkitest.Key) *wire.RequestCont
 // connectHost opens session 1 for org2's operator, in a request that directly follows the handshake's last flight.
 func (f *fixture) connectHost() *testLink {
 	k := f.connectStranger()
-	message := k.exchangeControl(k.buildProof(1, f.cluster.Companies[1].Operator))
+	message := k.receiveReply(k.sendControl(k.buildProof(1, f.cluster.Companies[1].Operator))).message
 	require.NotEmpty(f.t, message.GetSessions()[0].ResumptionToken)
 	return k
 }
@@ -159,6 +164,7 @@ func (k *testLink) sendRequest(content *wire.RequestContent) uint32 {
 	id, key := exchange.DeriveChannel(k.exporter)
 	row.Credential = key.AppendCredential(nil, id, k.bindingVersion, new(exchange.ComputeRequestDigest(row.Content)))
 	k.sendItem(exchange.KindRequestRow, row)
+	k.sentRows[row.Id] = row
 	return row.Id
 }
 
