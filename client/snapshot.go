@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,6 +25,9 @@ type SnapshotOptions struct {
 	// FromSequence, if not 0, selects only the keys that this block or a later one changed. Pass an
 	// earlier snapshot's Sequence plus 1, within 10 minutes, to bring that snapshot up to date.
 	FromSequence uint64
+	// ExpectedKeys, with FromSequence, are keys that have probably changed, as a Watcher reports them. They are read in
+	// the first request, which saves a round trip. They do not affect the result.
+	ExpectedKeys []string
 	// RequestTimeout, if not 0, bounds each wait in which no answer arrives, for a prefix whose total time is unknown.
 	RequestTimeout time.Duration
 }
@@ -53,6 +57,7 @@ func (s *Session) ReadSnapshot(ctx context.Context, prefix string, options Snaps
 		rate: snapshotRate{batchSize: MaxGetManyKeys},
 	}
 	round := &snapshotRound{snapshotRead: read, fromSequence: options.FromSequence}
+	round.contendedKeys = read.selectExpectedKeys()
 	for range maxSnapshotRoundCount {
 		next, err := round.run(ctx)
 		if err != nil {
@@ -64,6 +69,18 @@ func (s *Session) ReadSnapshot(ctx context.Context, prefix string, options Snaps
 		round = next
 	}
 	return Snapshot{}, fmt.Errorf("%s: its keys change faster than they can be read, after %d rounds; read a narrower prefix", prefix, maxSnapshotRoundCount)
+}
+
+// selectExpectedKeys returns as many of the valid ExpectedKeys under the prefix as one request holds.
+func (r *snapshotRead) selectExpectedKeys() (keys []string) {
+	for _, key := range r.options.ExpectedKeys {
+		if _, err := operation.ParseKey(key); err == nil && r.options.FromSequence != 0 && strings.HasPrefix(key, r.prefix) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), MaxGetManyKeys)]
 }
 
 // buildSnapshot follows the last round, so the issuer's time does not count against a point's lifetime.

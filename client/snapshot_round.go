@@ -92,6 +92,11 @@ func (r *snapshotRound) run(ctx context.Context) (next *snapshotRound, err error
 			return nil, err
 		}
 	}
+	if !r.isPinned { // The first round has only the ExpectedKeys, and the snapshot must omit those that are unchanged.
+		isUnchanged := func(key string) bool { return changes[key].last.Sequence == 0 }
+		r.contendedKeys = slices.DeleteFunc(r.contendedKeys, isUnchanged)
+		maps.DeleteFunc(r.results, func(key string, _ *encryptedResult) bool { return isUnchanged(key) })
+	}
 	for key, summary := range changes {
 		if result := r.results[key]; result == nil || result.ChangeSequence < summary.last.Sequence {
 			keys = append(keys, key)

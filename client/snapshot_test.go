@@ -76,6 +76,31 @@ func TestSnapshotSeesOnePointWhileKeysAreRenamed(t *testing.T) {
 	}
 }
 
+func TestExpectedKeysSaveARequestAndChangeNoResult(t *testing.T) {
+	c := startCluster(t)
+	session := c.openOperator(0)
+	keys := c.putKeys(session, 6)
+	c.requireWritten(session.Commit(c.ctx, client.NewDelete(keys[4]), client.NewPurge(keys[5])))
+	first, err := session.ReadSnapshot(c.ctx, "org1/default/", client.SnapshotOptions{})
+	require.NoError(t, err)
+	c.requireWritten(session.Commit(c.ctx,
+		client.NewDelete(keys[0]), client.NewPurge(keys[1]), client.NewPut(keys[2], []byte("new"))))
+	// The start and the changes are two reads. A third goes with the start, and a fourth has the keys that it missed.
+	readCounts := []uint64{3, 3, 4, 3, 4}
+	for index, expectedKeys := range [][]string{
+		nil, keys[:3], keys[2:3], keys, {keys[2], keys[2], "org1/default/absent", "org2/default/other", "org1/default//"},
+	} {
+		options := client.SnapshotOptions{FromSequence: first.Sequence + 1, ExpectedKeys: expectedKeys}
+		readCount := session.GetClient().GetStatistics().ReadCount
+		second, err := session.ReadSnapshot(c.ctx, "org1/default/", options)
+		require.NoError(t, err)
+		require.Equal(t, readCounts[index], session.GetClient().GetStatistics().ReadCount-readCount)
+		require.Equal(t, keys[:2], second.RemovedKeys, "expected_keys=%v", expectedKeys)
+		require.Equal(t, keys[2:3], slices.Collect(maps.Keys(second.Secrets)), "expected_keys=%v", expectedKeys)
+		require.Equal(t, "new", string(second.Secrets[keys[2]].Value))
+	}
+}
+
 func TestSnapshotReadsLargeValuesAndLaterChanges(t *testing.T) {
 	c := startCluster(t)
 	session := c.openOperator(0)

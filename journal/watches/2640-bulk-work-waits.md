@@ -24,7 +24,7 @@ Rules F5 and H1 to H3 of [request-path.md](../../docs/internals/request-path.md)
 | How is a dead gateway noticed meanwhile? | A report holds for 1.5 s | A long timeout for bulk work: a host that only lists would wait that long for every failover |
 | What bounds a Byzantine gateway? | Time per lane, so that callers with short timeouts do not reset it | The members' load: a busy member always reports some, and idle ones also follow an outage at a correct gateway |
 | What rate does a start get? | A quarter of the gets at first, and a tenth more per 100 ms while reads wait and members are not saturated | The rate of other bulk work: its minimum is a 64th, or 15 minutes for a million, and machines with steal look saturated at any load |
-| How does one host start 10,000 watches quickly? | Its requests need no credit while no others wait | A high initial rate, as in the second row below |
+| How does one host start 10,000 watches quickly? | Its requests need no credit while at most four wait and none is at the members. That also holds for its large writes, which a starved machine had held for seconds | A high initial rate, as in the second row below |
 | What does a check cover? | All but the ranges of IDs in transit | A digest that can be updated by XOR: a gateway chooses which subscriptions arrive, so it could search for a collision. Delaying the check: nothing would show an outage |
 
 ## Measured

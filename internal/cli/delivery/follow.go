@@ -114,7 +114,8 @@ func followWatch(ctx context.Context, source Source, apply func(Update), handleE
 	sequence, err := source.ApplySnapshot(ctx, 0, recordAndApply)
 	for err == nil && ctx.Err() == nil {
 		var fromSequence uint64
-		if fromSequence, err = waitForChange(ctx, watcher, sequence, findEarliestTime(expiryTimes)); fromSequence != 0 {
+		fromSequence, source.ExpectedKeys, err = waitForChange(ctx, watcher, sequence, findEarliestTime(expiryTimes))
+		if fromSequence != 0 {
 			// Reading only the keys of changes would mix their latest values with the earlier values of keys
 			// whose changes are yet to arrive.
 			sequence, err = source.ApplySnapshot(ctx, fromSequence, recordAndApply)
@@ -130,22 +131,23 @@ func isOutage(err error) bool {
 }
 
 // waitForChange returns the first block after sequence that may have changed a key, or 0 if there is none yet.
+// changedKeys are those that the watcher has reported.
 func waitForChange(
 	ctx context.Context, watcher *client.Watcher, sequence uint64, expiryTime time.Time,
-) (fromSequence uint64, err error) {
+) (fromSequence uint64, changedKeys []string, err error) {
 	expiryContext, cancel := connpool.WithExpiryDeadline(ctx, expiryTime)
 	defer cancel()
 	changes, err := watcher.Next(expiryContext)
 	isExpiryDue := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && expiryContext.Err() != nil
 	if isExpiryDue && GetVerdict(err) == wire.Code_CODE_UNSPECIFIED {
-		return max(sequence+1, watcher.GetCursor().Sequence), nil
+		return max(sequence+1, watcher.GetCursor().Sequence), nil, nil
 	}
 	for _, change := range changes {
 		if change.Sequence > sequence {
-			return change.Sequence, nil
+			fromSequence, changedKeys = cmp.Or(fromSequence, change.Sequence), append(changedKeys, change.Key)
 		}
 	}
-	return 0, err
+	return fromSequence, changedKeys, err
 }
 
 // findEarliestTime returns the zero time if times is empty.

@@ -38,6 +38,8 @@ type Store struct {
 	KeyName string
 	// Timeout bounds each request, since the duration of a whole transfer is unknown.
 	Timeout time.Duration
+	// ExpectedKeys is client.SnapshotOptions.ExpectedKeys.
+	ExpectedKeys []string
 }
 
 // sendRequest repeats request while it exceeds the company's rate, for up to the timeout.
@@ -112,7 +114,8 @@ func (s Store) ReadSnapshot(ctx context.Context, fromSequence uint64) (client.Sn
 
 func (s Store) readSelectedKeys(ctx context.Context, fromSequence uint64) (client.Snapshot, error) {
 	if s.KeyName == "" {
-		return s.Session.ReadSnapshot(ctx, s.Prefix, client.SnapshotOptions{FromSequence: fromSequence, RequestTimeout: s.Timeout})
+		options := client.SnapshotOptions{FromSequence: fromSequence, ExpectedKeys: s.ExpectedKeys, RequestTimeout: s.Timeout}
+		return s.Session.ReadSnapshot(ctx, s.Prefix, options)
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -274,11 +275,11 @@ func (f *fixture) testStaticCredentials(t *testing.T) {
 	stranger.Require(t, 403, "GET", path, "")
 }
 
-// BenchmarkEvents measures the time from the start of a transaction to its last event.
+// BenchmarkEvents measures the time from the start of writes, in transactions of 500, to their last event.
 func BenchmarkEvents(b *testing.B) {
 	session, caller := startBenchmarkCluster(b)
 	connection := subscribeToEvents(b, caller, "*")
-	for _, keyCount := range []int{1, 500} {
+	for _, keyCount := range []int{1, 500, 10_000} {
 		b.Run(fmt.Sprint("keys=", keyCount), func(b *testing.B) {
 			var puts []client.Operation
 			for index := range keyCount {
@@ -288,8 +289,10 @@ func BenchmarkEvents(b *testing.B) {
 				b.StopTimer()
 				time.Sleep(time.Second) // A watch delivers frequent changes in batches.
 				b.StartTimer()
-				_, err := session.Commit(b.Context(), puts...)
-				require.NoError(b, err)
+				for batch := range slices.Chunk(puts, 500) {
+					_, err := session.Commit(b.Context(), batch...)
+					require.NoError(b, err)
+				}
 				for range 2 * keyCount { // Two mounts have each key.
 					readEvent(b, connection)
 				}
