@@ -31,3 +31,5 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2403-independent-requests-at-full-size](2403-independent-requests-at-full-size.md) | Independent requests carry the full load without a collapse, but only 92% of reads are on time |
 | [2406-faults-at-full-size](2406-faults-at-full-size.md) | What each fault of `consortium` costs with 10,000 hosts |
 | [2701-cost-of-an-approle-login](2701-cost-of-an-approle-login.md) | An AppRole login reaches half of Vault's throughput; sharing a session halved its CPU time |
+| [2620-updates-under-load](2620-updates-under-load.md) | A loaded local cluster took itself for a wide-area one, and answered busy keys again after each block |
+| [2621-a-row-at-full-size](2621-a-row-at-full-size.md) | A row at the size of a fleet takes 9 to 10 µs instead of 13 to 14; fewer batches save a replica nothing |

@@ -30,13 +30,6 @@ func PrefetchValue[T any](value *T) {
 	}
 }
 
-// PrefetchString loads the bytes of text.
-func PrefetchString(text string) {
-	if text != "" {
-		prefetchRange(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
-	}
-}
-
 // PrefetchSlice loads the elements of a slice.
 func PrefetchSlice[T any](elements []T) {
 	if len(elements) > 0 {
