@@ -31,6 +31,23 @@ func startIdleHost(t *testing.T) *testHost {
 	return host
 }
 
+func TestH2CheckOmitsOnlyItsPendingRanges(t *testing.T) {
+	host := newFixture(t).addHost(testKey, testKey, testKey, testKey)
+	host.executeBlock(node.Changes{}, testKey)
+	host.runRound()
+	runCheck := func(ids, pendingRanges []uint32) *wire.WatchStatus {
+		check := &wire.WatchCheck{SetDigest: quorum.ComputeWatchSetDigest(ids), PendingRanges: pendingRanges, FromSequence: 1}
+		require.NoError(t, host.subscriber.HandleCheck(1, check, host))
+		host.runJobs()
+		return host.lastStatus
+	}
+	require.ElementsMatch(t, []uint32{0, 3}, runCheck([]uint32{0, 3}, []uint32{1, 2, 4, math.MaxUint32}).Subscriptions)
+	require.False(t, runCheck([]uint32{0, 3}, []uint32{1, 1}).HasEqualSet)
+	require.Len(t, runCheck([]uint32{0, 1, 2, 3}, nil).Subscriptions, 4)
+	check := &wire.WatchCheck{PendingRanges: make([]uint32, 2*quorum.MaxPendingRangeCount+1)}
+	require.ErrorIs(t, host.subscriber.HandleCheck(1, check, host), service.ErrInvalidMessage)
+}
+
 func TestR6CheckOfIdleHostReadsNoState(t *testing.T) {
 	host := startIdleHost(t)
 	host.executeBlock(node.Changes{AccessScopes: []string{"org1/other"}}, testKey+"2")

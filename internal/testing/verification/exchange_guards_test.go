@@ -215,7 +215,7 @@ var exchangeGuards = []guard{
 		forceTrue(assemblerPackage+"/admission.go", "r.hasSpareCapacity()"),
 	},
 	{
-		"f5_bulk_work_is_refused", "TestFleetStartsAndRepairsItsWatches", anyAssertion,
+		"f5_bulk_work_is_refused", "TestFleetStartsAndRepairsItsWatches", "F[35] violated",
 		forceTrue(assemblerPackage+"/waiting.go", "!hasSpace"),
 	},
 	{
