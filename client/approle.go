@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"reflect"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -46,6 +49,30 @@ func (s *Session) PutAppRole(ctx context.Context, role AppRole) (AppRole, error)
 	return s.callForRole(ctx, approle.Request{Action: approle.ActionPutRole, Role: (*approle.Role)(&role)})
 }
 
+// UpdateAppRole saves the settings that change gives the role, which must keep its name and role ID. It calls change
+// again if the role has been changed meanwhile, so no concurrent update is lost. It needs an operator.
+func (s *Session) UpdateAppRole(ctx context.Context, name string, change func(role *AppRole)) (AppRole, error) {
+	var expected AppRole
+	var conflictErr error
+	for {
+		role, err := s.GetAppRole(ctx, name)
+		if err != nil {
+			return AppRole{}, err
+		}
+		if reflect.DeepEqual(role, expected) { // The conflict has another cause.
+			return AppRole{}, conflictErr
+		}
+		expected, role.Groups = role, slices.Clone(role.Groups)
+		change(&role)
+		role, err = s.callForRole(ctx, approle.Request{
+			Action: approle.ActionPutRole, Role: (*approle.Role)(&role), ExpectedRole: (*approle.Role)(&expected),
+		})
+		if conflictErr = err; !errors.Is(err, ErrConflict) {
+			return role, err
+		}
+	}
+}
+
 // GetAppRole needs an operator, or the permission read on COMPANY/heptad-approle/MOUNT/role/ROLE. Only an operator gets
 // RoleID.
 func (s *Session) GetAppRole(ctx context.Context, name string) (AppRole, error) {
@@ -82,6 +109,28 @@ func (s *Session) iterateAppRolePages(ctx context.Context, request approle.Reque
 func (s *Session) callForRole(ctx context.Context, request approle.Request) (AppRole, error) {
 	response, err := s.callAppRole(ctx, request)
 	return AppRole(getOrZero(response.Role)), err
+}
+
+// isInAppRoleRecords reports whether a key or scope is in a company's namespace of AppRole records.
+func isInAppRoleRecords(name string) bool {
+	_, rest, _ := strings.Cut(name, "/")
+	namespace, _, _ := strings.Cut(rest, "/")
+	return namespace == approle.RecordNamespace
+}
+
+// isIssuerOperator reports whether the SPIFFE ID id is that of the operator as which issuers write those records.
+func isIssuerOperator(id string) bool {
+	_, path, _ := strings.Cut(strings.TrimPrefix(id, "spiffe://"), "/")
+	return strings.HasPrefix(path, "heptad/operator/"+approle.OperatorPrefix)
+}
+
+// findAppRoleRecordWrite returns the index of the first operation that only an issuer should send, or -1. It prevents
+// an operator's mistake, such as a rollback of every namespace; the replicas allow an operator all of them.
+func (s *Session) findAppRoleRecordWrite(operations []Operation) int {
+	return slices.IndexFunc(operations, func(step Operation) bool {
+		isWrite := step.kind != kindCondition && step.kind != kindPurge
+		return isWrite && isInAppRoleRecords(step.key) && !isIssuerOperator(s.id)
+	})
 }
 
 func getOrZero[T any](pointer *T) (value T) {

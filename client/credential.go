@@ -109,10 +109,15 @@ func (s *Session) CreateEnrollmentToken(ctx context.Context, workloadName string
 }
 
 // RevokeWorkload permanently revokes the SPIFFE ID of a workload or an operator of the session's
-// company, including its open sessions. It needs an operator.
+// company, including its open sessions. It needs an operator, and refuses the issuers' own with ErrInvalid.
 func (s *Session) RevokeWorkload(ctx context.Context, id string) (WriteResult, error) {
 	if _, err := s.client.trust.findPrincipalCompany(id); err != nil {
 		return WriteResult{}, err
+	}
+	if isIssuerOperator(id) {
+		return WriteResult{}, fmt.Errorf("%w: the issuers keep the records of AppRoles as %s, so its revocation would end "+
+			"every AppRole login, while they could certify any other name; if an issuer is compromised, revoke its CA",
+			ErrInvalid, id)
 	}
 	return s.writeOperations(ctx, id, &wire.Operation{Kind: &wire.Operation_Revoke{Revoke: &wire.Revoke{Target: &wire.Revoke_Id{Id: id}}}})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/protocol/approle"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/restore"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -121,7 +122,7 @@ func NormalizeScope(scope string) (string, error) {
 	return scope, nil
 }
 
-// CheckGrant returns ErrInvalid for a grant that no cluster accepts.
+// CheckGrant returns ErrInvalid for a grant that no cluster accepts, or that covers the records of AppRoles.
 func CheckGrant(grant ScopedGrant) error {
 	scope, err := NormalizeScope(grant.Scope)
 	if err != nil {
@@ -135,6 +136,9 @@ func CheckGrant(grant ScopedGrant) error {
 	switch {
 	case permissionNames[grant.Permission] == "":
 		problem = fmt.Sprintf("has Permission(%d)", uint8(grant.Permission))
+	case isInAppRoleRecords(scope):
+		problem = "covers the issuers' records, whose writer can log in as any workload; grant a route under " +
+			approle.GrantNamespace
 	case isPrefixOfGroups(grant.Grantee):
 		problem = "names a prefix of groups, expected one group"
 	case isCompanyPermission && !operation.IsCompanyScope(scope):

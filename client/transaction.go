@@ -54,6 +54,11 @@ func (s *Session) Commit(ctx context.Context, operations ...Operation) (WriteRes
 	if err != nil {
 		return WriteResult{}, err
 	}
+	if index := s.findAppRoleRecordWrite(operations); index >= 0 {
+		return WriteResult{FailedOperationIndex: index}, fmt.Errorf("%s: %w: only issuers write the records of AppRoles, "+
+			"because an earlier value would revive a spent or destroyed secret ID; use `heptad workload role` and "+
+			"`heptad workload secret-id`", operations[index].key, ErrInvalid)
+	}
 	return s.commitOperations(ctx, operations, namespaces)
 }
 

@@ -122,20 +122,18 @@ secret IDs keep their limits, and earlier logins their certificates.`,
 	var given client.AppRole
 	addRoleFlags(command, &given)
 	return newAppRoleCommand(command, func(ctx context.Context, session *client.Session, call *invocation) error {
-		role, err := session.GetAppRole(ctx, call.arguments[0])
-		if err != nil {
-			return err
-		}
 		if len(given.Groups) == 1 && given.Groups[0] == "" {
 			given.Groups = nil
 		}
-		copyIfChanged(command, "workload", &role.Workload, given.Workload)
-		copyIfChanged(command, "group", &role.Groups, given.Groups)
-		copyIfChanged(command, "secret-id-ttl", &role.SecretIDTTL, given.SecretIDTTL)
-		copyIfChanged(command, "secret-id-uses", &role.SecretIDUseCount, given.SecretIDUseCount)
-		copyIfChanged(command, "token-ttl", &role.TokenTTL, given.TokenTTL)
-		copyIfChanged(command, "token-max-ttl", &role.TokenMaxTTL, given.TokenMaxTTL)
-		if role, err = session.PutAppRole(ctx, role); err != nil {
+		role, err := session.UpdateAppRole(ctx, call.arguments[0], func(role *client.AppRole) {
+			copyIfChanged(command, "workload", &role.Workload, given.Workload)
+			copyIfChanged(command, "group", &role.Groups, given.Groups)
+			copyIfChanged(command, "secret-id-ttl", &role.SecretIDTTL, given.SecretIDTTL)
+			copyIfChanged(command, "secret-id-uses", &role.SecretIDUseCount, given.SecretIDUseCount)
+			copyIfChanged(command, "token-ttl", &role.TokenTTL, given.TokenTTL)
+			copyIfChanged(command, "token-max-ttl", &role.TokenMaxTTL, given.TokenMaxTTL)
+		})
+		if err != nil {
 			return err
 		}
 		return printRole(call, role)

@@ -88,3 +88,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [2005-enrollment-while-clocks-were-ahead](2005-enrollment-while-clocks-were-ahead.md) | An enrollment while the clocks were ahead escapes a cutoff (`core4-2`, open) |
 | [2700-approle](2700-approle.md) | AppRoles as ordinary values: exactly one spend per login, and the adoption of Vault's secret IDs |
 | [2662-one-connection-to-an-issuer](2662-one-connection-to-an-issuer.md) | One connection to an issuer |
+| [2760-independent-test-of-approles](2760-independent-test-of-approles.md) | An independent test of AppRoles: exactly once held, and seven defects around it |

@@ -14,6 +14,7 @@ func TestRoleNamesHaveOneCanonicalForm(t *testing.T) {
 	for text, expected := range map[string]string{
 		"Web": "web", "approle/Web": "web", "CI/eu/Web.1": "CI/eu/web.1",
 		"": "", "/web": "", "ci//web": "", "../web": "", "web/": "", "-web": "", strings.Repeat("a", 256): "",
+		"role/role": "role/role", "approle/role/web": "", "approle/role/web/admin": "",
 	} {
 		name, err := approle.ParseName(text)
 		if require.Equal(t, expected == "", err != nil, text); err == nil {

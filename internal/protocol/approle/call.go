@@ -121,6 +121,8 @@ type Request struct {
 	Accessor string `json:"accessor,omitempty"`
 	// After continues a list from Response.NextAfter.
 	After string `json:"after,omitempty"`
+	// ExpectedRole, if not nil, must equal the role that Role replaces.
+	ExpectedRole *Role `json:"expected_role,omitempty"`
 
 	// These describe a new secret ID. Nil selects the role's limit.
 	TTL      *time.Duration    `json:"ttl_ns,omitempty"`

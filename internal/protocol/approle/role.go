@@ -21,6 +21,8 @@ const (
 	GrantNamespace = "heptad-approle"
 	// RecordNamespace, of each company, holds the issuers' records.
 	RecordNamespace = "heptad-approle-records"
+	// OperatorPrefix starts the name of the operator as which an issuer writes those records.
+	OperatorPrefix = "issuer-approle-"
 	// SecretIDPrefix starts each generated secret ID, so that scanners recognize it and no issuer sends it to Vault.
 	SecretIDPrefix = "hps1."
 
@@ -78,6 +80,10 @@ func ParseName(text string) (Name, error) {
 			return Name{}, fmt.Errorf("role name %.80q: expected [MOUNT/]ROLE, with at most %d letters, digits and '_', "+
 				"and with '-', '.' or '@' inside a segment", text, maxNameBytes)
 		}
+	}
+	if strings.Contains(name.Mount+"/", "/role/") { // A grant on the other role's prefix would cover this role.
+		return Name{}, fmt.Errorf("role name %.80q: only the first segment of the mount can be \"role\", because its routes "+
+			"would lie under those of another mount's role; expected [MOUNT/]ROLE", text)
 	}
 	return name, nil
 }

@@ -19,7 +19,8 @@ const (
 
 var errNoAdoption = &approle.Failure{Kind: approle.FailureNotFound, Message: "no adoption from Vault is running"}
 
-// adoptionRecord is a running adoption. A restore ends it, because it may have lost destructions.
+// adoptionRecord is a running adoption, or is empty after its stop. A restore ends it, because it may have lost
+// destructions.
 type adoptionRecord struct {
 	approle.VaultServer
 	ClusterID string `json:"cluster_id"`
@@ -40,17 +41,33 @@ func (e *execution) planAdoptionStart() (plan, error) {
 	if err != nil {
 		return plan{}, newInvalidError("the issuer cannot use Vault: %v", err)
 	}
-	// The purge also removes an earlier token.
-	return plan{approle.Response{Time: expiryTime}, []client.Operation{
-		client.NewPurge(e.prefix + adoptionName), e.buildPut(adoptionName, 0, adoptionRecord{*e.Vault, e.clusterID}),
-	}}, nil
+	return plan{approle.Response{Time: expiryTime}, e.buildAdoptionWrite(adoptionRecord{*e.Vault, e.clusterID})}, nil
+}
+
+// buildAdoptionWrite returns the operations that save record, and purge any earlier token.
+func (e *execution) buildAdoptionWrite(record adoptionRecord) []client.Operation {
+	return []client.Operation{client.NewPurge(e.prefix + adoptionName), e.buildPut(adoptionName, 0, record)}
 }
 
 func (e *execution) planAdoptionStop() (plan, error) {
 	if vault, err := e.loadVault(); vault == nil {
 		return plan{}, cmp.Or[error](err, errNoAdoption)
 	}
-	return plan{operations: []client.Operation{client.NewPurge(e.prefix + adoptionName)}}, nil
+	return plan{operations: e.buildAdoptionWrite(adoptionRecord{})}, nil
+}
+
+func buildCutoffName(roleIDHash string) string { return "adoption-cutoffs/" + roleIDHash }
+
+// buildAdoptionCutoff returns the operations that prevent the adoption of a deleted role's present secret IDs by a new
+// role with its role ID. The deletion purges the keys that show which of them were destroyed or spent. Before the
+// company's first adoption, it returns none.
+func (e *execution) buildAdoptionCutoff(roleIDHash string) ([]client.Operation, error) {
+	adoption, err := readRecord[adoptionRecord](e, adoptionName)
+	if err != nil || adoption.version == 0 {
+		return nil, err
+	}
+	cutoff, err := readRecord[time.Time](e, buildCutoffName(roleIDHash))
+	return []client.Operation{e.buildPut(cutoff.name, cutoff.version, time.Now().UTC())}, err
 }
 
 // findUnadopted returns the record for a secret ID that is valid in Vault and has never had one here, or nil.
@@ -70,6 +87,10 @@ func (e *execution) findUnadopted(role *roleRecord, isByAccessor bool) (*secretR
 	}
 	found, err := vault.lookUpSecretID(e.ctx, parseName(role.Name).BuildPath()+route, field, value)
 	if found == nil {
+		return nil, err
+	}
+	cutoff, err := readRecord[time.Time](e, buildCutoffName(e.hashRoleID(role)))
+	if err != nil || (cutoff.value != nil && !found.CreatedAt.After(*cutoff.value)) {
 		return nil, err
 	}
 	isBound := len(found.CIDRs)+len(found.TokenCIDRs) > 0

@@ -101,6 +101,8 @@ func (e *execution) planRoleWrite() (plan, error) {
 	next.RoleID = cmp.Or(next.RoleID, rand.Text())
 	result := plan{response: approle.Response{Role: &next.Role}}
 	switch {
+	case e.ExpectedRole != nil && (current.value == nil || !reflect.DeepEqual(&current.value.Role, e.ExpectedRole)):
+		return plan{}, newFailure(approle.FailureConflict, "role %q was changed or deleted concurrently", next.Name)
 	case current.value == nil:
 	case reflect.DeepEqual(current.value, next):
 		return result, nil
@@ -159,9 +161,10 @@ func (e *execution) planRoleDeletion() (plan, error) {
 			return plan{}, err
 		}
 	}
-	return plan{operations: []client.Operation{
-		isUnchanged, client.NewPurge(e.prefix + current.name), client.NewPurge(e.prefix + buildRoleIDName(roleIDHash)),
-	}}, nil
+	operations, err := e.buildAdoptionCutoff(roleIDHash)
+	return plan{operations: append(operations,
+		isUnchanged, client.NewPurge(e.prefix+current.name), client.NewPurge(e.prefix+buildRoleIDName(roleIDHash)),
+	)}, err
 }
 
 // purgeBatchSize keeps a transaction well below the limit of execution work.

@@ -158,6 +158,26 @@ func (e *execution) planUnwrap() (plan, error) {
 	return plan{wrapped.Response, []client.Operation{purge}}, nil
 }
 
+// maxDisclosedAccessorBytes bounds the start of an unknown accessor that replicas see.
+const maxDisclosedAccessorBytes = 4
+
+// readAccessor returns the record of e.Accessor. It names that key only after a list has shown it, because the caller
+// may have passed a secret ID: in Vault both are UUIDs.
+func (e *execution) readAccessor(role *roleRecord) (stored[string], error) {
+	prefix := e.prefix + e.buildAccessorPrefix(role)
+	start := e.Accessor[:min(len(e.Accessor)/2, maxDisclosedAccessorBytes)]
+	options := client.ListOptions{IncludesDeleted: true, After: prefix + start, Limit: purgeBatchSize}
+	for name, err := range e.session.List(e.ctx, prefix, options) {
+		switch {
+		case err != nil || name > prefix+e.Accessor:
+			return stored[string]{}, convertSessionError(err)
+		case name == prefix+e.Accessor:
+			return readRecord[string](e, name[len(e.prefix):])
+		}
+	}
+	return stored[string]{}, nil
+}
+
 // findSecretID returns the valid record of e.Accessor or e.SecretID. Its version is 0 if only Vault has the secret ID.
 func (e *execution) findSecretID() (role *roleRecord, secret stored[secretRecord], err error) {
 	if role, err = e.loadRole(); err != nil {
@@ -166,7 +186,7 @@ func (e *execution) findSecretID() (role *roleRecord, secret stored[secretRecord
 	isByAccessor := e.Action == approle.ActionLookUpAccessor || e.Action == approle.ActionDestroyAccessor
 	if !isByAccessor {
 		secret, err = readRecord[secretRecord](e, e.buildSecretName(e.hashRoleID(role)))
-	} else if index, readErr := readRecord[string](e, e.buildAccessorPrefix(role)+e.Accessor); index.value != nil {
+	} else if index, readErr := e.readAccessor(role); index.value != nil {
 		secret, err = readRecord[secretRecord](e, *index.value)
 	} else {
 		secret.version, err = index.version, readErr

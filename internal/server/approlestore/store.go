@@ -10,6 +10,7 @@
 //	wrapped/HMAC(wrapping ID)              wrappingRecord
 //	requests/HMAC(request)                 the response to a recent write
 //	adoption                               adoptionRecord
+//	adoption-cutoffs/HMAC(mount, role ID)  the time of the role's last deletion
 package approlestore
 
 import (

@@ -61,7 +61,7 @@ func (b *appRoleBackend) getStore() (*approlestore.Store, error) {
 		return b.records, nil
 	}
 	// A revocation of this name is permanent, so each CA has its own.
-	name := fmt.Sprintf("issuer-approle-%.8s", pki.ComputeFingerprint(b.authority.Certificate).String())
+	name := fmt.Sprintf("%s%.8s", approle.OperatorPrefix, pki.ComputeFingerprint(b.authority.Certificate).String())
 	validity := pki.NewValidity(now, ownCertificateLifetime, b.clockSkew)
 	pair, err := b.authority.IssueKeyPair(pki.RoleOperator, name, signature.GenerateKey(rand.Reader), validity)
 	if err != nil {

@@ -73,7 +73,12 @@ func TestAppRoles(t *testing.T) {
 	t.Run("Wrapping", f.testWrapping)
 	t.Run("BatchTokens", f.testBatchTokens)
 	t.Run("RepeatedRequests", f.testRepeatedRequests)
+	t.Run("UndoCommands", f.testUndoCommands)
+	t.Run("ConcurrentUpdates", f.testConcurrentUpdates)
+	t.Run("SecretIDAsAccessor", f.testSecretIDAsAccessor)
+	t.Run("AdoptionAfterRoleDeletion", f.testAdoptionAfterRoleDeletion)
 	t.Run("ByzantineReplicas", f.testByzantineReplicas)
+	t.Run("RoleDeletionAtFullQuota", f.testRoleDeletionAtFullQuota)
 	t.Run("Secrecy", f.testSecrecy)
 }
 
