@@ -2,8 +2,10 @@ package approle_test
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"testing"
 	"time"
@@ -196,14 +198,13 @@ func (f *fixture) testSharedSessions(t *testing.T) {
 		return sendLogin(t, f.agent, status, role.RoleID, secretID)
 	}
 	require.Equal(t, "b", checkAfterLogin(second.Value, 200).GetString(t, "auth.metadata.host"))
-	log := agenttest.ReadFile(
-		t,
-		f.Companies[0].Issuers[0].LogPath,
-	) + agenttest.ReadFile(
-		t,
-		f.Companies[0].Issuers[1].LogPath,
-	)
-	require.Regexp(t, "existing session.*"+second.Info.Accessor, log)
+	pattern, issuers := regexp.MustCompile("existing session.*"+second.Info.Accessor), f.Companies[0].Issuers
+	endtoend.WaitUntil(t, func() error { // An issuer writes its log asynchronously.
+		if !pattern.MatchString(agenttest.ReadFile(t, issuers[0].LogPath) + agenttest.ReadFile(t, issuers[1].LogPath)) {
+			return fmt.Errorf("no issuer's log matches %s", pattern)
+		}
+		return nil
+	})
 	checkAfterLogin("wrong", 400)
 	checkAfterLogin(limited.Value, 200)
 	checkAfterLogin(limited.Value, 400)
