@@ -59,7 +59,9 @@ func (f *fixture) testConcurrentUpdates(t *testing.T) {
 	role.Groups, role.TokenTTL = nil, time.Minute
 	require.Equal(t, role, updated)
 
-	_, err = f.operator.UpdateAppRole(endtoend.NewContext(t), role.Name, func(role *client.AppRole) { role.RoleID = "new" })
+	_, err = f.operator.UpdateAppRole(endtoend.NewContext(t), role.Name, func(role *client.AppRole) {
+		role.RoleID = "new"
+	})
 	require.ErrorContains(t, err, "another role_id")
 
 	_, err = f.operator.UpdateAppRole(endtoend.NewContext(t), role.Name, func(role *client.AppRole) {
