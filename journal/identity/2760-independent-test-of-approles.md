@@ -29,7 +29,8 @@ In single trials, the agent's shortcut refused an expired secret ID, a deleted r
 | At a full quota, a role cannot be deleted or narrowed, nor an adopted secret ID destroyed | Each saves a new version or its response | Open, as known issue 100. The error is clear, and the destruction of a generated secret ID works |
 
 Rejected for the first: HMACs as the names of accessors, because a list of accessors would then read every value. Rejected for the second: a record that names its own version, so that the issuer detects a copy. A new key's version is not known before the write, and an undelete changes no version.
-Rejected for the third: keeping the deleted keys, which would take two keys of the quota for each secret ID forever.
+Rejected for the third: keeping the deleted keys, which would take two keys of the quota for each secret ID forever. The first version of that fix left the time at every deletion. The test of the migration guide then failed:
+it deletes a role that has adopted nothing, applies the file again, and expects its clients to log in. So only a role that has keys of secret IDs leaves the time.
 
 ## The issuer as an operator
 

@@ -2,6 +2,7 @@ package approlestore
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -58,16 +59,23 @@ func (e *execution) planAdoptionStop() (plan, error) {
 
 func buildCutoffName(roleIDHash string) string { return "adoption-cutoffs/" + roleIDHash }
 
-// buildAdoptionCutoff returns the operations that prevent the adoption of a deleted role's present secret IDs by a new
-// role with its role ID. The deletion purges the keys that show which of them were destroyed or spent. Before the
-// company's first adoption, it returns none.
-func (e *execution) buildAdoptionCutoff(roleIDHash string) ([]client.Operation, error) {
+// saveAdoptionCutoff prevents the adoption of role's present secret IDs by a new role with its role ID, if condition
+// holds. It precedes the purge of the keys that show which of them have ended. It saves nothing before the company's
+// first adoption, or if the role has no such key.
+func (e *execution) saveAdoptionCutoff(role *roleRecord, condition client.Operation) error {
 	adoption, err := readRecord[adoptionRecord](e, adoptionName)
 	if err != nil || adoption.version == 0 {
-		return nil, err
+		return err
 	}
-	cutoff, err := readRecord[time.Time](e, buildCutoffName(roleIDHash))
-	return []client.Operation{e.buildPut(cutoff.name, cutoff.version, time.Now().UTC())}, err
+	options := client.ListOptions{IsRecursive: true, IncludesDeleted: true, Limit: 1}
+	for _, err := range e.session.List(e.ctx, e.prefix+role.buildGenerationPrefix(), options) {
+		if err != nil {
+			return convertSessionError(err)
+		}
+		encoded, _ := json.Marshal(time.Now().UTC()) // Only a year above 9999 fails.
+		return e.commitIgnoringConflict(condition, client.NewPut(e.prefix+buildCutoffName(e.hashRoleID(role)), encoded))
+	}
+	return nil
 }
 
 // findUnadopted returns the record for a secret ID that is valid in Vault and has never had one here, or nil.

@@ -156,15 +156,17 @@ func (e *execution) planRoleDeletion() (plan, error) {
 	}
 	roleIDHash := e.hashRoleID(current.value)
 	isUnchanged := client.NewVersionCondition(e.prefix+current.name, current.version)
+	if err := e.saveAdoptionCutoff(current.value, isUnchanged); err != nil {
+		return plan{}, err
+	}
 	for _, prefix := range []string{buildSecretPrefix(roleIDHash), current.value.buildGenerationPrefix()} {
 		if err := e.purgePrefix(prefix, isUnchanged); err != nil {
 			return plan{}, err
 		}
 	}
-	operations, err := e.buildAdoptionCutoff(roleIDHash)
-	return plan{operations: append(operations,
-		isUnchanged, client.NewPurge(e.prefix+current.name), client.NewPurge(e.prefix+buildRoleIDName(roleIDHash)),
-	)}, err
+	return plan{operations: []client.Operation{
+		isUnchanged, client.NewPurge(e.prefix + current.name), client.NewPurge(e.prefix + buildRoleIDName(roleIDHash)),
+	}}, nil
 }
 
 // purgeBatchSize keeps a transaction well below the limit of execution work.
