@@ -19,7 +19,7 @@ const (
 	// maxHostBacklogBytes is the unsent data at which a host's requests are refused.
 	maxHostBacklogBytes = 8 << 20
 	// maxRetainedBytes bounds the contents and results of all open requests, but for those that arrive for the admitted
-	// ones. One host, or all hosts without an account, get a quarter of it. Requests of up to smallContentBytes are
+	// ones. One share gets a quarter of it. Requests of up to smallContentBytes are
 	// exempt.
 	maxRetainedBytes  = 256 << 20
 	smallContentBytes = 4 << 10
@@ -39,8 +39,10 @@ type admission struct {
 	waiting               waitingTotals
 	// flows holds those below the classes that are not empty.
 	flows map[flowKey]*flow
-	// anonymousBytes is the part of retainedBytes that hosts without an account hold.
-	retainedBytes, anonymousBytes int
+	// shares holds those with a host or a slot. heavyCosts is, by class, the open cost of those that are not light.
+	shares        map[exchange.Account]*share
+	heavyCosts    [classCount]int
+	retainedBytes int
 }
 
 // queueIndex is a class, or repeatedReads.
@@ -76,41 +78,39 @@ type flow struct {
 	parent *flow
 }
 
-// canRetain reports whether the gateway has the memory for another request of the host.
+// canRetain reports whether the gateway has a slot and the memory for another request of the host.
 func (h *Host) canRetain(contentBytes int) bool {
-	a := &h.gateway.admission
+	g := h.gateway
 	switch {
 	case h.openRequestCount >= exchange.MaxOpenRequestCount, h.outbox.Sink.GetQueuedBytes() > maxHostBacklogBytes:
 		return false
+	case h.share.slotCount >= exchange.SlotCount-g.requests.countUsedSlots(): // A share leaves as many as it takes.
+		return false
 	case contentBytes <= smallContentBytes:
 		return true
-	case h.account == 0 && a.anonymousBytes > maxRetainedBytes/4:
-		return false
 	}
-	return a.retainedBytes <= maxRetainedBytes && h.retainedBytes <= maxRetainedBytes/4
+	return g.admission.retainedBytes <= maxRetainedBytes && h.share.retainedBytes <= maxRetainedBytes/4
 }
 
 // chargeBytes takes a change of the memory that a request retains.
 func (r *request) chargeBytes(byteCount int) {
-	a := &r.gateway.admission
 	r.retainedBytes += byteCount
-	r.host.retainedBytes += byteCount
-	if a.retainedBytes += byteCount; r.isAnonymous {
-		a.anonymousBytes += byteCount
-	}
+	r.share.retainedBytes += byteCount
+	r.gateway.admission.retainedBytes += byteCount
 }
 
 // admit sends a new request, or queues it.
 func (r *request) admit() {
 	g := r.gateway
 	queue := &g.admission.queues[r.queue]
+	if (queue.root.IsEmpty() && r.hasRoom((*window).hasRoom)) || r.canOvertake() {
+		r.start()
+		return
+	}
 	if queue.root.IsEmpty() {
-		if r.hasRoom() {
-			r.start()
-			return
-		}
 		queue.busyTime = g.now
 	}
+	r.host.queuedCounts[r.queue]++
 	key := flowKey{queue: r.queue, company: r.host.account.GetCompany()}
 	key.isOwnIssuer = key.company == g.config.Company && r.host.account&exchange.IssuerAccountFlag != 0
 	r.flow = g.findOrAddFlow(key, nil)
@@ -143,6 +143,7 @@ func (g *Gateway) findOrAddFlow(key flowKey, parent *flow) *flow {
 
 func (r *request) leaveQueue() {
 	r.endWaiting()
+	r.host.queuedCounts[r.queue]--
 	r.flow.Remove(&r.queueEntry)
 	for ; r.flow != nil && r.flow.IsEmpty(); r.flow = r.flow.parent {
 		delete(r.gateway.admission.flows, r.flow.key)
@@ -174,7 +175,7 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 	for index := range g.admission.queues {
 		for root := &g.admission.queues[index].root; !root.IsEmpty(); {
 			r, _ := root.Peek()
-			if !r.hasRoom() {
+			if !r.hasRoom((*window).hasRoom) {
 				if spare := g.admission.findSpare(r.queue); spare != nil && spare.credit < 0 {
 					wakeTime = min(wakeTime, g.now+spare.getDelay())
 				}
@@ -189,10 +190,10 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 }
 
 // hasRoom does not look at whom the request names, so that none for a slow member can block its class.
-func (r *request) hasRoom() bool {
+func (r *request) hasRoom(fitsWindow func(*window) bool) bool {
 	g := r.gateway
 	return r.hasSpareCapacity() &&
-		g.hasQuorumOfCreditors(func(l *link) bool { return l.windows[r.class].hasRoom() && !l.isBacklogged(r.class) })
+		g.hasQuorumOfCreditors(func(l *link) bool { return fitsWindow(&l.windows[r.class]) && !l.isBacklogged(r.class) })
 }
 
 // hasQuorumOfCreditors reports whether isMatch holds for q creditors, or for all if there are fewer.

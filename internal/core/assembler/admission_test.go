@@ -112,6 +112,38 @@ func TestSlowMemberIsSkippedAndDelaysNobody(t *testing.T) {
 	}
 }
 
+func TestF3QueueInTheNetworkOfAnUnneededMemberStaysShort(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	// The member reports no delay, and its connection carries half of the rows.
+	narrow, maxQueueDelay := f.members[2], time.Duration(0)
+	narrow.rowDuration = 4 * time.Second / capacityPerSecond
+	narrow.changeAnswer = func(_ *wire.RequestRow, answer *wire.AnswerRow) bool {
+		maxQueueDelay, answer.QueueDelayMs = max(maxQueueDelay, time.Duration(answer.QueueDelayMs)*ms), 0
+		return true
+	}
+	sent := f.runLoad(0.5, time.Second)
+	maxQueueDelay = 0
+	sent = append(sent, f.runLoad(0.5, 2*time.Second)...)
+	f.runFor(time.Second)
+	checkAllWithin(t, sent, readDeadline)
+	if maxQueueDelay > 60*ms {
+		t.Fatalf("F3 violated: queue_delay=%s, expected at most 60 ms", maxQueueDelay)
+	}
+}
+
+func TestF3LongerRouteStopsCountingAsAQueue(t *testing.T) {
+	n := newWarmNetwork(t)
+	n.members[1].roundTrip = 60 * ms
+	host, window := n.addHost(), &n.gateway.links[1].windows[wire.RequestClass_REQUEST_CLASS_READ]
+	if n.sendReads(host, 1200, 50*ms); window.size >= minCalmWindow {
+		t.Fatalf("window_size=%.0f after a minute, expected a congested window", window.size)
+	}
+	if n.sendReads(host, 9000, 50*ms); window.size < minCalmWindow {
+		t.Fatalf("window_size=%.0f after 8.5 minutes, expected at least %d", window.size, minCalmWindow)
+	}
+}
+
 func TestMemberThatIsBehindStillGetsControlAndWrites(t *testing.T) {
 	n := newWarmNetwork(t)
 	n.gateway.links[1].windows[wire.RequestClass_REQUEST_CLASS_READ].openCost = 2 * minCalmWindow
@@ -204,8 +236,8 @@ func TestHostsOpenRequestsAndRetainedBytesAreBounded(t *testing.T) {
 			&wire.HostRequest{},
 		)
 	}
-	if small.openRequestCount != exchange.MaxOpenRequestCount || large.retainedBytes > maxRetainedBytes/4+2<<20 {
-		t.Fatalf("open_requests=%d retained_bytes=%d", small.openRequestCount, large.retainedBytes)
+	if small.openRequestCount != exchange.MaxOpenRequestCount || large.share.retainedBytes > maxRetainedBytes/4+2<<20 {
+		t.Fatalf("open_requests=%d retained_bytes=%d", small.openRequestCount, large.share.retainedBytes)
 	}
 	large.Close()
 	n.runFor(2 * writeLifetime)

@@ -47,6 +47,7 @@ func (r *request) recordFirstAnswer(l *link, answer *wire.AnswerRow) {
 	switch answer.Rejection {
 	case wire.Rejection_REJECTION_NONE:
 		r.accepting.Add(member)
+		queueDelay = max(queueDelay, r.estimateNetworkQueue(l, latency))
 		l.windows[r.class].recordAnswer(g.now, r.cost, latency, queueDelay)
 	case wire.Rejection_REJECTION_OVERLOADED:
 		l.windows[r.class].recordRejection(g.now, r.cost)
@@ -71,6 +72,18 @@ func (r *request) recordFirstAnswer(l *link, answer *wire.AnswerRow) {
 	}
 }
 
+// estimateNetworkQueue returns how long a small read and its answer have waited in the network, if that has put the
+// member behind the quorum, and otherwise zero. Rows that no quorum needs would fill a company's slow connection, and
+// delay its own hosts. A queue that all links share does not count, because fewer rows on one would not shorten it.
+func (r *request) estimateNetworkQueue(l *link, latency time.Duration) time.Duration {
+	isRead := r.class == wire.RequestClass_REQUEST_CLASS_READ
+	isBehindQuorum := r.state == decided && r.gateway.now-r.finishTime > lateMargin
+	if excess := latency - l.health.roundTrip; isRead && isBehindQuorum && excess > 2*lateMargin {
+		return excess
+	}
+	return 0
+}
+
 // adoptAccount requires f+1 equal reports, so that no Byzantine member moves a host into another's share (F3).
 func (r *request) adoptAccount(account exchange.Account) {
 	reportCount := 0
@@ -79,8 +92,8 @@ func (r *request) adoptAccount(account exchange.Account) {
 			reportCount++
 		}
 	}
-	if reportCount > r.gateway.config.GetMembers().GetFaultCount() {
-		r.host.account = account
+	if reportCount > r.gateway.config.GetMembers().GetFaultCount() && !r.host.isClosed() {
+		r.host.setAccount(account)
 	}
 }
 

@@ -14,7 +14,7 @@ func TestF3OwnIssuerIsServedBesideAnOverloadByHosts(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
 	issuer := f.addHost()
-	issuer.account = exchange.ComputeAccount(0, "issuer") | exchange.IssuerAccountFlag
+	issuer.setAccount(exchange.ComputeAccount(0, "issuer") | exchange.IssuerAccountFlag)
 	f.runLoad(0.8, time.Second)
 	f.runLoad(3, time.Second)
 	var sent []*sentRequest

@@ -136,7 +136,8 @@ func (n *network) checkIdle() {
 	n.Helper()
 	g := n.gateway
 	if count := g.GetStatistics().OpenRequestCount; count != 0 || g.admission.retainedBytes != 0 ||
-		g.admission.anonymousBytes != 0 || len(g.admission.flows) != 0 || n.turnTime != never {
+		g.admission.heavyCosts != [classCount]int{} || len(g.admission.shares) > len(g.hosts) ||
+		len(g.admission.flows) != 0 || n.turnTime != never {
 		n.Fatalf("open_requests=%d retained_bytes=%d flows=%d has_timer=%t, expected an idle gateway",
 			count, g.admission.retainedBytes, len(g.admission.flows), n.turnTime != never)
 	}
@@ -174,6 +175,8 @@ type fakeMember struct {
 	rowDuration, busyTime time.Duration
 	// changeAnswer may edit an answer, or return false to omit it.
 	changeAnswer func(row *wire.RequestRow, answer *wire.AnswerRow) bool
+	// getAccount, if set, replaces an account of the first company for each route.
+	getAccount func(route uint32) exchange.Account
 	// falseValue, if set, replaces the key's value.
 	falseValue string
 
@@ -284,6 +287,9 @@ func (m *fakeMember) buildAnswer(row *wire.RequestRow, sequence uint64) *wire.An
 	}
 	if row.AsksForAccount {
 		answer.Account = uint64(exchange.ComputeAccount(0, fmt.Sprint(row.Route)))
+	}
+	if row.AsksForAccount && m.getAccount != nil {
+		answer.Account = uint64(m.getAccount(row.Route))
 	}
 	claim := exchange.Claim{RequestDigest: exchange.ComputeRequestDigest(row.Content), EpochDigest: epochDigest}
 	for _, written := range m.writeSequences {

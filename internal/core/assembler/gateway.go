@@ -102,7 +102,7 @@ func New(config Config, now time.Time) *Gateway {
 	g := &Gateway{config: config, origin: now, hosts: map[uint32]*Host{}}
 	g.requests.nextWakeTime = never
 	g.admission.flows, g.admission.spare.rate = map[flowKey]*flow{}, maxSpareRate
-	g.admission.firstReadSpare.rate = minFirstReadRate
+	g.admission.firstReadSpare.rate, g.admission.shares = minFirstReadRate, map[exchange.Account]*share{}
 	return g
 }
 

@@ -23,8 +23,12 @@ type Host struct {
 	route  uint32
 	outbox exchange.Outbox
 	// account is zero until f+1 members have reported it.
-	account                                              exchange.Account
-	openRequestCount, waitingRequestCount, retainedBytes int
+	account exchange.Account
+	// share is nil once the connection has ended.
+	share                                 *share
+	openRequestCount, waitingRequestCount int
+	// queuedCounts has, for each queue, the open requests that wait for room.
+	queuedCounts [queueCount]uint8
 	// reportedLinks is the last wire.Reachability that the host was sent.
 	reportedLinks quorum.MemberSet
 	isDue         bool
@@ -59,6 +63,7 @@ func (g *Gateway) AddHost(now time.Time, sink exchange.Sink) *Host {
 	}
 	h := &Host{gateway: g, route: g.lastRoute, outbox: exchange.Outbox{Sink: sink}, flushDeadline: never}
 	g.hosts[h.route] = h
+	h.setAccount(0)
 	h.reportLinks()
 	return h
 }
@@ -67,6 +72,7 @@ func (g *Gateway) AddHost(now time.Time, sink exchange.Sink) *Host {
 func (h *Host) Close() {
 	delete(h.gateway.hosts, h.route)
 	h.route = 0
+	h.leaveShare()
 	h.outbox.Discard()
 }
 
@@ -75,8 +81,11 @@ func (h *Host) isClosed() bool { return h.route == 0 }
 // GetAccount returns the identity of the host's first session once f+1 members have reported it, and zero before.
 func (h *Host) GetAccount() exchange.Account { return h.account }
 
-// HandleMessage does not retain message. After an error, the driver closes the connection.
+// HandleMessage does not retain message, and ignores it after Close. After an error, the driver closes the connection.
 func (h *Host) HandleMessage(now time.Time, message []byte) error {
+	if h.isClosed() {
+		return nil
+	}
 	h.gateway.setTime(now)
 	return forEachItem(message, func(kind exchange.Kind, payload []byte) error {
 		switch kind {

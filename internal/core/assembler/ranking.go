@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -30,6 +31,8 @@ const (
 	minUpdateRoundTrip = 10 * time.Millisecond
 	// A round trip grows by the elapsed time divided by roundTripDriftDivisor, so that it follows a longer route.
 	roundTripDriftDivisor = 1000
+	// On a congested link it grows congestedDriftDivisor times as slowly, because the queue would grow with it.
+	congestedDriftDivisor = 10
 	// lateMargin is added to a latency before an answer is overdue.
 	lateMargin = 10 * time.Millisecond
 )
@@ -116,7 +119,11 @@ func (g *Gateway) refreshRanking() {
 	for member := range g.statistics.LinkedMembers.All() {
 		health := &g.links[member].health
 		health.sourcePenalty = time.Duration(float64(health.sourcePenalty) * decay)
-		health.roundTrip = min(health.roundTrip+elapsed/roundTripDriftDivisor, health.latency)
+		drift := elapsed / roundTripDriftDivisor
+		if g.now < g.links[member].windows[wire.RequestClass_REQUEST_CLASS_READ].calmTime {
+			drift /= congestedDriftDivisor
+		}
+		health.roundTrip = min(health.roundTrip+drift, health.latency)
 		latestAgreementTime = max(latestAgreementTime, health.agreementTime)
 		if result.sources = append(result.sources, member); health.isSuspect() {
 			result.suspects.Add(member)

@@ -51,6 +51,9 @@ type request struct {
 	isChanged bool
 	gateway   *Gateway
 	host      *Host
+	// share is that of the host at the arrival. openCost is the part of cost that it has been charged.
+	share    *share
+	openCost int
 
 	// These come from the host.
 	kind                          requestKind
@@ -63,7 +66,7 @@ type request struct {
 	quorumSize                    int
 	wantsAllResults, isRepetition bool
 	// isPlain reports small reads that wait for no block or worker, so their latency is that of the member.
-	isPlain, isAnonymous bool
+	isPlain bool
 	// isSkippable reports reads without control. A member that misses anything else needs a repair, which costs more.
 	isSkippable bool
 	// noticeBytes is the allowance that each asked member gets.
@@ -76,7 +79,7 @@ type request struct {
 	reportTime instant
 
 	// endTime is the latest time of the current state. firstAnswerTime is never before that answer.
-	arrivalTime, startTime, firstAnswerTime, endTime instant
+	arrivalTime, startTime, firstAnswerTime, finishTime, endTime instant
 	// members is by member index.
 	members []askedMember
 	rounds
@@ -135,7 +138,7 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	copy(r.epochDigest[:], header.EpochDigest)
 	r.content, r.credentials = append(r.content[:0], header.Content...), append(r.credentials[:0], header.Credentials...)
 	r.named, r.avoided = quorum.MemberSet(header.Members), quorum.MemberSet(header.AvoidedMembers)
-	r.quorumSize, r.wantsAllResults, r.isAnonymous = int(header.QuorumSize), header.AsksForAllResults, h.account == 0
+	r.quorumSize, r.wantsAllResults, r.share = int(header.QuorumSize), header.AsksForAllResults, h.share
 	if content.MinSequence != 0 && r.class != wire.RequestClass_REQUEST_CLASS_BULK {
 		r.class = classWaiting
 	}
@@ -161,6 +164,7 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	r.tally.reset(readCount)
 	r.recordHeldKeys(header.HeldKeys)
 	h.openRequestCount++
+	h.share.slotCount++
 	r.chargeBytes(len(r.content))
 }
 
@@ -190,7 +194,7 @@ func (r *request) fail(reason wire.EndReason) {
 }
 
 func (r *request) finish(state requestState) {
-	r.state, r.endTime = state, r.gateway.now+maxLatency
+	r.state, r.finishTime, r.endTime = state, r.gateway.now, r.gateway.now+maxLatency
 	if r.wantsAllResults {
 		r.endTime = r.gateway.now + exchange.FloorLifetime
 	}
@@ -236,6 +240,7 @@ func (r *request) waitForRemainingMembers() {
 		}
 	}
 	r.tally.releaseMemory()
+	r.leaveShare()
 	r.state, r.host = unused, nil
 	g.requests.releaseRequest(r)
 }

@@ -42,6 +42,8 @@ func (r *request) start() {
 	g := r.gateway
 	ranking := g.getRanking()
 	g.admission.recordStart(r)
+	exemptCost := r.getExemptCost()
+	r.setOpenCost(r.cost)
 	r.state, r.startTime, r.endTime = open, g.now, g.now+readLifetime
 	if r.kind == writeRequest || isBulkClass(r.class) {
 		r.endTime = g.now + writeLifetime
@@ -49,7 +51,7 @@ func (r *request) start() {
 	r.acceptsUpdates = r.kind == readRequest && !isBulkClass(r.class) && ranking.quorumRoundTrip > minUpdateRoundTrip
 	reachable, isWrite := r.named&g.statistics.LinkedMembers, r.kind == writeRequest
 	for member := range reachable.All() {
-		if l := g.links[member]; l.isBacklogged(r.class) || (r.isSkippable && l.windows[r.class].isExceeded()) {
+		if l := g.links[member]; l.isBacklogged(r.class) || (r.isSkippable && l.windows[r.class].isExceeded(exemptCost)) {
 			reachable.Remove(member)
 		}
 	}
@@ -66,7 +68,7 @@ func (r *request) start() {
 	for member := range reachable.All() {
 		r.askFirst(member)
 	}
-	if isWrite && !r.isAnonymous {
+	if isWrite && r.share.key != 0 {
 		r.sendToUnnamedMembers()
 	}
 	g.requests.cancelWake(r)

@@ -40,7 +40,7 @@ func (r *request) startWaiting() {
 	totals := &r.gateway.admission.waiting
 	hasSpace := totals.requestCount < maxWaitingCount && totals.contentBytes < maxWaitingContentBytes &&
 		r.host.waitingRequestCount < maxWaitingCountPerHost
-	if !hasSpace || r.isAnonymous {
+	if !hasSpace || r.share.key == 0 {
 		r.maxWait = 0
 	}
 	r.reportTime = r.arrivalTime + firstReportDelay

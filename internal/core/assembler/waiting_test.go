@@ -1,6 +1,7 @@
 package assembler
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 func (h *fakeHost) sendFirstReads(readCount int, maxWait time.Duration) *sentRequest {
-	h.account = 1 // Only a known host may wait.
+	h.setAccount(exchange.ComputeAccount(0, fmt.Sprint(h.route))) // Only a known host may wait.
 	content := &wire.RequestContent{Class: wire.RequestClass_REQUEST_CLASS_BULK, Reads: make([]byte, readCount)}
 	return h.send(content, &wire.HostRequest{MaxWaitMs: uint32(maxWait.Milliseconds()), StartsWatches: true})
 }

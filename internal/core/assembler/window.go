@@ -82,7 +82,7 @@ func newWindow(class wire.RequestClass, now instant) window {
 func (w *window) hasRoom() bool { return float64(w.openCost) < w.size }
 
 // isExceeded reports a member that is so far behind the quorum that it is not asked.
-func (w *window) isExceeded() bool { return float64(w.openCost) >= 1.5*w.size }
+func (w *window) isExceeded(exemptCost int) bool { return float64(w.openCost-exemptCost) >= 1.5*w.size }
 
 // recordAnswer takes a row's time from its sending, and the part of it that the member reports as its queue.
 func (w *window) recordAnswer(now instant, cost int, latency, queueDelay time.Duration) {
