@@ -106,6 +106,23 @@ func TestStrangersAreBoundedAndShortLived(t *testing.T) {
 	require.Zero(t, f.server.companies[0].strangerChannels.GetUsed())
 }
 
+func TestOldestStrangerMakesRoomForANewHost(t *testing.T) {
+	f := newFixture(t)
+	f.link.strangerChannels.Limit = 4
+	established := f.connectOperator()
+	oldest := f.link.connectStranger()
+	_, unfinished := f.link.startHost()
+	f.link.connectStranger()
+	f.advanceTime(minStrangerAge)
+	for range 2 {
+		require.Equal(t, reasonNone, f.connectOperator().buildGet().exchangeRow().getRefusal())
+		f.link.connectStranger()
+	}
+	require.Equal(t, rejectionUnknownChannel, oldest.buildGet().exchangeRow().Rejection)
+	require.False(t, unfinished.isCurrent())
+	require.NotEmpty(t, established.buildGet().exchangeRow().Statements)
+}
+
 func TestR1SessionNeedsItsKeyAndHostKeyOnThisChannel(t *testing.T) {
 	f := newFixture(t)
 	operator, victim := f.Companies[0].Operator, f.link.connectStranger()

@@ -2,11 +2,14 @@ package responder
 
 import (
 	"bytes"
+	"container/list"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/core/accounting"
+	"github.com/rivenmoor/heptad/internal/core/scheduling"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -18,6 +21,8 @@ const (
 	// These bound the handshakes and the channels that have had no session.
 	maxStrangersPerLink    = 8 << 10
 	maxStrangersPerCompany = 4 * maxStrangersPerLink
+	// minStrangerAge is the time that a host gets for its handshake and its first session before others can evict it.
+	minStrangerAge = time.Second
 )
 
 // Handshake is the TLS handshake of one route. Its methods are safe for concurrent use.
@@ -30,6 +35,49 @@ type Handshake struct {
 	byteCount int
 	// rows name an unknown channel, which may be this one: a host's first request follows its last flight at once.
 	rows []*request
+	// stranger is its element of link.strangers.
+	stranger *list.Element
+}
+
+// stranger is a handshake in progress, and then its channel.
+type stranger struct {
+	startTime time.Duration
+	handshake *Handshake
+	channelID uint64
+}
+
+// evictStranger ends the link's oldest handshake or channel without a session if a quota of those is nearly full.
+// Otherwise anonymous hosts could lock new ones out. The quota is freed later, so that needs the margin.
+func (k *Link) evictStranger(uptime time.Duration) {
+	isNearlyFull := func(quota *accounting.Quota) bool { return 4*quota.GetUsed() >= 3*quota.Limit }
+	for s := k.loop.server; k.strangers.Len() > 0; k.strangers.Remove(k.strangers.Front()) {
+		oldest := k.strangers.Front().Value.(*stranger)
+		c := s.channels.findChannel(oldest.channelID)
+		if oldest.handshake == nil && !c.isStranger() {
+			continue
+		}
+		isNeeded := isNearlyFull(&k.strangerChannels) || isNearlyFull(k.strangerChannels.Parent)
+		switch {
+		case !isNeeded || uptime-oldest.startTime < minStrangerAge:
+		case oldest.handshake != nil:
+			oldest.handshake.sendPart(nil)
+			oldest.handshake.abort()
+		default:
+			k.strangers.Remove(k.strangers.Front())
+			flow := s.companies[k.company].strangers.GetFlow(scheduling.OtherRequests)
+			s.scheduler.SubmitJob(jobFunc(c.closeInJob), flow)
+		}
+		return
+	}
+}
+
+// isStranger accepts a nil channel.
+func (c *Channel) isStranger() bool {
+	if c == nil {
+		return false
+	}
+	state, _ := c.getState()
+	return state == channelStranger
 }
 
 // GetCompany returns the member index of the link's company.
@@ -55,7 +103,11 @@ func (h *Handshake) End(exporter channel.Exporter) {
 		if !h.isCurrent() {
 			return
 		}
-		if !isOpen {
+		if entry := h.stranger.Value.(*stranger); isOpen {
+			entry.handshake = nil
+			entry.channelID, _ = exchange.DeriveChannel(exporter)
+		} else {
+			h.link.strangers.Remove(h.stranger)
 			h.sendPart(nil)
 		}
 		delete(h.link.handshakes, h.route)
@@ -74,6 +126,7 @@ func (h *Handshake) sendPart(data []byte) {
 // abort requires that h is current.
 func (h *Handshake) abort() {
 	delete(h.link.handshakes, h.route)
+	h.link.strangers.Remove(h.stranger)
 	h.pipe.Abort()
 	for _, r := range h.rows {
 		h.link.loop.queues.pushRequest(r, laneNew, h.link.loop.now)
@@ -86,7 +139,7 @@ func (k *Link) abortHandshakes() {
 	}
 }
 
-func (k *Link) handleHandshakePart(payload []byte) error {
+func (k *Link) handleHandshakePart(payload []byte, now time.Time) error {
 	var part wire.HandshakePart
 	if err := part.UnmarshalVTUnsafe(payload); err != nil {
 		return fmt.Errorf("%w: %w", exchange.ErrMalformed, err)
@@ -104,10 +157,12 @@ func (k *Link) handleHandshakePart(payload []byte) error {
 	}
 	if h == nil {
 		h = &Handshake{link: k, route: part.Route, number: part.Number}
+		k.evictStranger(k.loop.server.getUptime(now))
 		if !k.strangerChannels.Acquire(1) {
 			h.sendPart(nil)
 			return nil
 		}
+		h.stranger = k.strangers.PushBack(&stranger{startTime: k.loop.server.getUptime(now), handshake: h})
 		k.handshakes[h.route], h.pipe = h, k.loop.server.config.Driver.StartHandshake(h)
 	}
 	h.byteCount += len(part.Data)

@@ -1,6 +1,7 @@
 package responder
 
 import (
+	"container/list"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type Link struct {
 	// records is indexed by slot. A page is nil until its first use.
 	records    [exchange.SlotCount / recordsPerPage]*[recordsPerPage]record
 	handshakes map[uint32]*Handshake
+	// strangers holds values of type *stranger, oldest first. Some of their channels have since had a session.
+	strangers list.List
 	// sentEpochs has the newest first.
 	sentEpochs [wire.RetainedEpochCount]wire.Digest
 }
@@ -86,6 +89,7 @@ func (l *Loop) AddLink(sink exchange.Sink, company int, memberListVersion uint64
 func (k *Link) Close() {
 	k.isClosed.Store(true)
 	k.abortHandshakes()
+	k.strangers.Init()
 	k.outbox.Discard()
 	k.loop.links = slices.DeleteFunc(k.loop.links, func(other *Link) bool { return other == k })
 	k.records = [len(k.records)]*[recordsPerPage]record{} // A channel can refer to the link for minutes.
@@ -100,7 +104,7 @@ func (k *Link) HandleMessage(message []byte, now time.Time) error {
 		case kind == exchange.KindRequestRow:
 			err = k.queueRow(payload, now)
 		case kind == exchange.KindHandshake:
-			err = k.handleHandshakePart(payload)
+			err = k.handleHandshakePart(payload, now)
 		}
 		if err != nil {
 			return fmt.Errorf("item of kind %d: %w", message[0], err)

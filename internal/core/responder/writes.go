@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ const (
 	// a session, with a burst of strangerBurstTime.
 	strangerCostPerSecond = 8 << 20
 	strangerBurstTime     = time.Second
+	// The identities of the link's company are spread over ownShareCount shares of that.
+	ownShareCount = 64
 	// maxComparedWaiterCount bounds the search for an earlier copy of a write.
 	maxComparedWaiterCount = 16
 )
@@ -37,16 +40,30 @@ var errAllowanceUsed = fmt.Errorf("%w: the link's company has submitted too many
 type writeAllowance struct {
 	mutex  sync.Mutex
 	bucket tokenbucket.Bucket
+	// shares limits each other company, and each identity of the link's, to half of the rate.
+	shares [wire.MaxMemberCount + ownShareCount]tokenbucket.Bucket
+}
+
+func (a *writeAllowance) isUsed(now time.Time) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.bucket.GetDebt(now) > strangerBurstTime
 }
 
 // takeCost lets the last write leave a debt, so that one of any cost can pass.
-func (a *writeAllowance) takeCost(cost int, now time.Time) (isAllowed bool) {
+func (a *writeAllowance) takeCost(admission node.Admission, now time.Time) (isAllowed bool) {
+	share := &a.shares[admission.Signer.Member]
+	if admission.Signer.Member == admission.GatewayCompany {
+		share = &a.shares[wire.MaxMemberCount+crc32.ChecksumIEEE([]byte(admission.Signer.ID))%ownShareCount]
+	}
+	duration := time.Duration(submission.ComputeWaitingCost(admission.Request)) * time.Second / strangerCostPerSecond
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.bucket.GetDebt(now) > strangerBurstTime {
+	if max(a.bucket.GetDebt(now), share.GetDebt(now)) > strangerBurstTime {
 		return false
 	}
-	a.bucket.ChargeCost(now, time.Duration(cost)*time.Second/strangerCostPerSecond)
+	a.bucket.ChargeCost(now, duration)
+	share.ChargeCost(now, 2*duration)
 	return true
 }
 
@@ -70,7 +87,7 @@ func (l *Loop) rejectUnknownChannel(r *request) {
 	l.sendRejection(r, wire.Rejection_REJECTION_UNKNOWN_CHANNEL)
 	owner := &l.server.companies[r.link.company]
 	r.account = owner.unknownChannels
-	if len(r.content.Write) > 0 && owner.strangerWrites.takeCost(0, l.now) && r.holdMemory(r.account) {
+	if len(r.content.Write) > 0 && !owner.strangerWrites.isUsed(l.now) && r.holdMemory(r.account) {
 		r.submitWrite(l.now)
 	} else {
 		l.releaseRequest(r)
@@ -179,7 +196,7 @@ func (r *request) passWriteToNode(admission node.Admission, now time.Time) error
 		if err := submission.ChargeWrites(s.node, &s.rates, admission, hasSession, r.channel.holder, now); err != nil {
 			return err
 		}
-	} else if !s.companies[r.link.company].strangerWrites.takeCost(submission.ComputeWaitingCost(admission.Request), now) {
+	} else if !s.companies[r.link.company].strangerWrites.takeCost(admission, now) {
 		return errAllowanceUsed
 	}
 	if !s.config.Driver.SubmitRequest(admission.RequestReceived) {

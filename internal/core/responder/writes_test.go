@@ -96,8 +96,10 @@ func TestWriteWithoutChannelIsSubmittedWithinAllowanceOfItsLinksCompany(t *testi
 	f := newFixture(t)
 	host, tokenCount := f.connectOperator(), f.countOperatorTokens()
 	host.channelID++
+	signer := f.Companies[0].Operator
 	sendWrite := func(link *testLink, byteCount int, hasCredential bool) {
-		request := host.buildWrite(classBulk, f.signPut(byteCount)).sealRow()
+		write := f.SignRequest(signer, servicetest.BuildPut(make([]byte, byteCount)))
+		request := host.buildWrite(classBulk, write).sealRow()
 		if request.link = link; !hasCredential {
 			request.row.Credential = nil
 		}
@@ -107,10 +109,13 @@ func TestWriteWithoutChannelIsSubmittedWithinAllowanceOfItsLinksCompany(t *testi
 	sendWrite(f.link, 1, false)
 	require.Len(t, f.submitted, 2)
 	require.InDelta(t, tokenCount, f.countOperatorTokens(), 0.1, "a gateway can replay such a write")
-	for range 2 * strangerCostPerSecond >> 20 {
-		sendWrite(f.link, 1<<20, false)
+	for company, expectedHalfCount := range []int{1, 2, 2} { // No signer gets more than half.
+		signer = f.Companies[company].Operator
+		for range strangerCostPerSecond >> 20 {
+			sendWrite(f.link, 1<<20, false)
+		}
+		require.Len(t, f.submitted, 2+expectedHalfCount*strangerCostPerSecond>>21)
 	}
-	require.Len(t, f.submitted, 2+strangerCostPerSecond>>20)
 	f.submitted = nil
 	sendWrite(f.addLink(1), 1, false)
 	require.Len(t, f.submitted, 1)
