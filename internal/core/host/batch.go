@@ -243,7 +243,9 @@ func (h *Host) resendIfUseful(b *batch) {
 	}
 	// Each resend can avoid one more member. The budget has paid for the handshake of a new channel.
 	canRepeat := original.needsResend && b.resendCount <= h.members.GetVoterCount()-h.members.GetQuorumSize()
-	if hasNewChannel || (canRepeat && h.takeRepetition(b.lane.getPurpose(), repairPriority)) {
+	// A host avoids f members at most, so a resend with more is free, and does not compete with the copies.
+	avoidsMore := canRepeat && original.connection.gateway.getAvoidedMembers(h.now).GetCount() > original.avoidedCount
+	if hasNewChannel || avoidsMore || (canRepeat && h.takeRepetition(b.lane.getPurpose(), repairPriority)) {
 		b.resendCount++
 		h.sendRequest(b, original, h.gateways.current)
 	}

@@ -25,6 +25,8 @@ type request struct {
 	class      wire.RequestClass
 	// members were asked, on the channels that they still have.
 	members quorum.MemberSet
+	// avoidedCount is how many members it has asked the gateway to avoid.
+	avoidedCount int
 	// epoch is the one that the request names, or nil.
 	epoch     *membership.Epoch
 	sendTime  time.Time
@@ -166,6 +168,7 @@ func (h *Host) encodeRequest(e *encoder, r *request) {
 	}
 	e.request.Content, e.request.Members, e.request.Credentials = e.encoded, uint64(r.members), e.credentials
 	e.request.AvoidedMembers = uint64(r.connection.gateway.getAvoidedMembers(h.now))
+	r.avoidedCount = quorum.MemberSet(e.request.AvoidedMembers).GetCount()
 	if r.epoch != nil {
 		e.request.EpochDigest = r.epoch.Digest[:]
 	}

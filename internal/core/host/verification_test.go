@@ -78,6 +78,15 @@ func TestQ2DecisionOfAnotherReadDoesNotCount(t *testing.T) {
 	require.False(t, first.isDone)
 }
 
+func TestF2ResendThatAvoidsAnotherMemberNeedsNoBudget(t *testing.T) {
+	f := newFixture(t, [memberCount]time.Duration{ms, ms, ms, ms, ms, 2 * ms, 2 * ms})
+	f.members[0].editAnswer = func(answer *wire.AnswerRow) { answer.Statements[exchange.StatementSize-1]++ }
+	before := f.host.GetCounters()
+	require.Less(t, f.requireSuccess(f.startGet(f.session)), 10*ms)
+	require.Equal(t, before.RequestCount+2, f.host.GetCounters().RequestCount)
+	require.Equal(t, before.RepetitionCount, f.host.GetCounters().RepetitionCount)
+}
+
 func TestQ2MembersWithInvalidTagsOrSignaturesAreAvoided(t *testing.T) {
 	for name, spoil := range map[string]func(*wire.AnswerRow){
 		"tag": func(answer *wire.AnswerRow) {
