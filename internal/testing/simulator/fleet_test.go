@@ -42,12 +42,16 @@ type fleet struct {
 	fetchCount, checkedRevocationCount int
 	// onTimeReadCount also covers key checks, fetches and the reads of watches.
 	onTimeReadCount int
+	// staleKeyTimes has, for each writer, when a put of it last had to start again with another data key.
+	staleKeyTimes map[*client]time.Duration
 }
 
 type timedRequest struct {
 	sender *fleetHost
 	// endTime is zero unless the request has succeeded.
 	startTime, endTime time.Duration
+	// readTime is when a get had its value, after which it may wait for the data key.
+	readTime time.Duration
 }
 
 func (r *timedRequest) isOnTime(limit time.Duration) bool {
@@ -87,11 +91,16 @@ func startFleet(t *testing.T) *fleet {
 
 func startFleetOfSize(t *testing.T, size fleetSize) *fleet {
 	t.Helper()
-	options := buildGatewayOptions()
+	return startFleetWithOptions(t, size, buildGatewayOptions())
+}
+
+func startFleetWithOptions(t *testing.T, size fleetSize, options Options) *fleet {
+	t.Helper()
 	options.UsesExchange, options.CheckpointIntervalBlocks = true, 256
 	options.CPUCosts.Read = time.Second / time.Duration(size.capacity)
-	options.Gateways = GatewayOptions{SeparateCount: 2, IsPerCompany: true, Tick: 2 * time.Millisecond}
+	options.Gateways.IsPerCompany, options.Gateways.Tick = true, 2*time.Millisecond
 	f := &fleet{Simulation: startLinkedCluster(t, options), getRate: size.getRate}
+	f.staleKeyTimes = map[*client]time.Duration{}
 	for _, owner := range f.companies {
 		f.addTenant(t, owner)
 	}
@@ -189,6 +198,7 @@ func (f *fleet) putKeys(writer *client, owner *tenant, onSaved func(), keys ...i
 			}
 			f.commitOperations(writer, func(result *wire.Result) {
 				if result.Code == wire.Code_CODE_STALE_DATA_KEY {
+					f.staleKeyTimes[writer] = f.now
 					f.putKeys(writer, owner, onSaved, keys...)
 					return
 				} else if result.Code != wire.Code_CODE_OK {
@@ -225,6 +235,7 @@ func (f *fleet) scheduleGet() {
 			if version := result.GetValue().GetCurrentVersion(); result != nil && version < savedVersion {
 				f.failf(RuleLinearizability, "%s read version=%d after version=%d was saved", sender.name, version, savedVersion)
 			} else if result != nil {
+				get.readTime = f.now
 				sender.fetchDataKey(result.Value.Version.DataKeyVersion, finish)
 			}
 		})

@@ -16,6 +16,10 @@ const linkIdleTimeout = 3 * time.Second
 type gatewayMachine struct {
 	name    string
 	replica *machine
+	// site is that of a separate gateway.
+	site int
+	// hasOwnAddress exempts it from the partitions of its replica.
+	hasOwnAddress bool
 	// running is nil while a separate gateway is stopped. That of an embedded one ends with its owner.
 	running *gatewayProcess
 	// tamper, or with Options.UsesExchange tamperItem, makes the gateway Byzantine.
@@ -81,6 +85,14 @@ func (s *Simulation) listOwnGatewayIndexes(member int) (indexes []int) {
 
 func (s *Simulation) addSeparateGateway(owner *company) {
 	added := &gatewayMachine{name: fmt.Sprintf("g%d", len(s.gateways)), replica: owner.machine}
+	added.site = s.getHostSite(owner.Index)
+	if options := s.options.Gateways; options.HasSecondSite {
+		index := len(s.gateways) % options.SeparateCount
+		added.hasOwnAddress = index > 0
+		if index%2 == 1 {
+			added.site = s.options.Sites.findNearestSite(added.site)
+		}
+	}
 	s.gateways = append(s.gateways, added)
 	s.startGateway(added, nil)
 }
@@ -141,7 +153,7 @@ func (g *gatewayProcess) adoptSocket(end *socket) *packetSocket {
 	g.sockets = append(slices.DeleteFunc(slices.Clone(g.sockets), func(open *socket) bool { return open.handleClose == nil }), end)
 	end.isBlocked = func() bool { return g.isPaused }
 	if g.owner == nil {
-		end.site = g.simulation.getHostSite(g.replica.member)
+		end.site = g.site
 	}
 	return &packetSocket{socket: end}
 }
@@ -154,7 +166,7 @@ func (g *gatewayProcess) applyEffects(update func(effects *gateway.Effects)) {
 
 func (g *gatewayProcess) canReach(target *machine) bool {
 	s := g.simulation
-	return target == g.replica || (s.isReachable(g.replica, target) && s.isReachable(target, g.replica))
+	return target == g.replica || g.hasOwnAddress || (s.isReachable(g.replica, target) && s.isReachable(target, g.replica))
 }
 
 func (g *gatewayProcess) maintainLinks() {
@@ -192,6 +204,9 @@ func (g *gatewayProcess) openLink(target *process) {
 	s.tracef("%s links to %s", g.name, target.name)
 	g.links[target.member] = &gatewayLink{packetSocket: link, lastReachableTime: s.now}
 	if g.exchange != nil {
+		if target.company != g.replica.company {
+			dialed.company, accepted.company = g.replica.company, target.company
+		}
 		link.handleClose = forgetLink
 		target.exchange.acceptLink(accepted, g.replica.member)
 		g.exchange.adoptLink(link, target.member)

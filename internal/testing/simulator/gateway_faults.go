@@ -13,6 +13,9 @@ type GatewayOptions struct {
 	// IsPerCompany gives every company that many, and puts its hosts and gateways at the site of its replica. It needs
 	// Options.UsesExchange.
 	IsPerCompany bool
+	// HasSecondSite moves every second gateway of a company to the nearest other site. Only the first shares the
+	// partitions of its replica.
+	HasSecondSite bool
 	// FaultInterval, if not zero, is the mean time between the crashes and pauses of gateways in RunSeed.
 	FaultInterval time.Duration
 	// With HasLies, those faults also make the separate gateways and those of Byzantine members Byzantine, beyond the end of the faults.

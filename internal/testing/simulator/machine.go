@@ -25,6 +25,7 @@ type company struct {
 	operator *client
 	clock    clock
 	votes    *voteHistory
+	link     companyLink
 	// wallStep is the sum of the steps of its wall clock.
 	wallStep time.Duration
 	// lastStepTime is zero if the wall clock was never stepped.

@@ -50,6 +50,11 @@ func (s Sites) getLongestRoundTrip() (longest time.Duration) {
 	return longest
 }
 
+func (s Sites) findNearestSite(site int) int {
+	others := slices.Delete(slices.Clone(s.RoundTrips[site]), site, site+1)
+	return slices.Index(s.RoundTrips[site], slices.Min(others))
+}
+
 // getSite returns the site of a process, or that of the hosts if owner is nil.
 func (s Sites) getSite(owner *process) int {
 	if owner == nil || len(s.MemberSites) == 0 {

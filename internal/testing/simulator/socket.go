@@ -23,6 +23,8 @@ type socket struct {
 	// owner is nil at a host's end.
 	owner *process
 	site  int
+	// company is set at both ends of a link between two companies.
+	company *company
 	// channel, if set, takes the place of peer.
 	channel *terminator.Channel
 	// isReachable reports whether packets arrive at this end.
@@ -93,12 +95,43 @@ func (k *socket) Flush() {
 	if s.networkRandom.drawBool(faults.DelayProbability) {
 		delay += s.networkRandom.drawDuration(0, faults.MaxDelay)
 	}
+	if k.company != nil {
+		delay += k.crossCompanyLinks(messages)
+	}
 	k.unflushed, k.lastArrivalTime = nil, max(k.lastArrivalTime, s.now+delay)
 	s.inFlightMessageCount += len(messages)
 	s.scheduleAfter(k.lastArrivalTime-s.now, func() {
 		k.peer.unread = append(k.peer.unread, messages...)
 		k.peer.readMessages()
 	})
+}
+
+// companyLink carries the messages between a company's replica or gateways and those of others.
+type companyLink struct {
+	// bytesPerSecond, if not zero, limits each direction. Its queue is unbounded.
+	bytesPerSecond int
+	// uplinkIdleTime and downlinkIdleTime are when the queues are empty.
+	uplinkIdleTime, downlinkIdleTime time.Duration
+	sentBytes                        int
+}
+
+// crossCompanyLinks returns the time that messages spend in the sender's uplink and the receiver's downlink.
+func (k *socket) crossCompanyLinks(messages [][]byte) time.Duration {
+	byteCount, now := 0, k.simulation.now
+	for _, message := range messages {
+		byteCount += len(message)
+	}
+	queueBytes := func(idleTime *time.Duration, bytesPerSecond int) time.Duration {
+		if bytesPerSecond == 0 {
+			return 0
+		}
+		*idleTime = max(*idleTime, now) + time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond)
+		return *idleTime - now
+	}
+	sender, receiver := &k.company.link, &k.peer.company.link
+	sender.sentBytes += byteCount
+	return queueBytes(&sender.uplinkIdleTime, sender.bytesPerSecond) +
+		queueBytes(&receiver.downlinkIdleTime, receiver.bytesPerSecond)
 }
 
 // Close calls handleClose later, because its caller may be the one that handleClose calls.
