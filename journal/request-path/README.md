@@ -65,3 +65,7 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2451-silent-gateways-and-single-calls](2451-silent-gateways-and-single-calls.md) | A host with only single calls never left silent gateways |
 | [2531-copies-starved-failed-operations](2531-copies-starved-failed-operations.md) | A distant host never repeated its failed operations under load |
 | [2532-held-reads-filled-the-window](2532-held-reads-filled-the-window.md) | Reads that wait for a block delayed the requests of other companies |
+| [2680-announcing-keys-with-answers](2680-announcing-keys-with-answers.md) | The rotation of all keys made every read late |
+| [2681-the-source-of-results](2681-the-source-of-results.md) | Which member supplies a result |
+| [2682-faults-of-the-consortium](2682-faults-of-the-consortium.md) | The consortium's faults in the simulator, and a slow link that unneeded rows filled |
+| [2683-shares-of-a-gateway](2683-shares-of-a-gateway.md) | One party's share of a gateway's windows, slots and memory |
