@@ -69,3 +69,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2681-the-source-of-results](2681-the-source-of-results.md) | Which member supplies a result |
 | [2682-faults-of-the-consortium](2682-faults-of-the-consortium.md) | The consortium's faults in the simulator, and a slow link that unneeded rows filled |
 | [2683-shares-of-a-gateway](2683-shares-of-a-gateway.md) | One party's share of a gateway's windows, slots and memory |
+| [2600-the-change-of-the-default](2600-the-change-of-the-default.md) | What the tests and scripts of streams found on independent requests |
+| [2601-an-upgrade-with-an-outage](2601-an-upgrade-with-an-outage.md) | The upgrade across the change of the client protocol |
