@@ -47,4 +47,4 @@ The choice stands. An issuer holds a CA that can certify operators, and the comp
 - A custom secret ID that is destroyed while no adoption runs leaves no mark, so a later adoption takes it if Vault has the same.
 - A secret ID that is passed as the role's name still reaches the replicas as a key's name.
 - The time of a role's deletion is the issuer's, and is compared with Vault's clock.
-- Not run: a crash of the agent or of Vault during an adoption, several agents, batch tokens, imported wildcard policies (only read), and the build with the tag `exchange`.
+- Not run by hand: the build with the tag `exchange`, a crash of the agent or of Vault during an adoption, several agents, batch tokens, and imported wildcard policies (only read).
