@@ -324,6 +324,36 @@ func TestE6ReleaseSurvivesChangeOfMembers(t *testing.T) {
 	require.Equal(t, 6, header.FindHolder("org8"))
 }
 
+func TestE6ApproverWithNewRootApprovesDecidedReleaseAgain(t *testing.T) {
+	policy := buildPolicy(2, 0)
+	policy.Approvers = []string{"org6", "org7"}
+	f := newEscrowFixture(t, policy)
+	body := f.fileRequest(actionRelease)
+	f.approveRequest(body, 5, 6)
+	f.Companies[6] = pkitest.NewCluster(pkitest.Options{MemberCount: 7, Seed: 1}).Companies[6]
+	f.decide(buildRootReplacement(f.Companies[6].BuildEntry(f.now)))
+	f.runIssuers()
+	_, err := f.recoverValue(body)
+	require.ErrorIs(t, err, escrow.ErrTooFewShares)
+
+	f.approveRequest(body, 6)
+	f.advanceTime(time.Minute)
+	f.requireReleased(escrowValue, body)
+}
+
+func TestE4ApproverCannotRestartDelayOfDecidedRelease(t *testing.T) {
+	f := newEscrowFixture(t, buildPolicy(2, 10*time.Minute))
+	body, approver := f.fileRequest(actionRelease), f.issueKey(6, pki.RoleOperator, "first")
+	f.requireVote(wire.Code_CODE_OK, approver, body)
+	f.approveRequest(body, 5)
+	f.advanceTime(11 * time.Minute)
+	f.runIssuers(0)
+	f.requireStatus(statusDecided, body)
+	f.requireWrite(wire.Code_CODE_OK, f.Companies[6].Operator, buildRevokeID(approver.Identity.ID))
+	f.approveRequest(body, 6)
+	f.requireReleased(escrowValue, body)
+}
+
 func TestE6QuorumDecidesWhenTooFewApproversRemain(t *testing.T) {
 	policy := buildPolicy(2, 0)
 	policy.Approvers, policy.Requesters = []string{"org6", "org7"}, []string{"org7"}

@@ -40,6 +40,7 @@ type Execution struct {
 	AuditEntries []*wire.AuditEntry
 
 	changedBytes     int
+	extraWork        int64
 	isRepeatedReport bool
 }
 
@@ -49,7 +50,7 @@ func (e *Execution) GetWork() int64 {
 	if e.Signer.Role != pki.RoleOperator && !e.isRepeatedReport {
 		return 0
 	}
-	return baseWork + int64(min(e.changedBytes/changedBytesPerWork, maxChangeWork))
+	return baseWork + e.extraWork + int64(min(e.changedBytes/changedBytesPerWork, maxChangeWork))
 }
 
 // Execute applies step. With any code but CODE_OK, the caller rolls the writes back.

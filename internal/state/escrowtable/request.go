@@ -149,7 +149,8 @@ func (e *Execution) cancelRequest(request storedRequest) wire.Code {
 }
 
 // addVote saves a refusal if approval is nil. A refusal replaces the company's approval, and nothing replaces a
-// refusal. A decided release still accepts approvals, in case the issuers no longer count that of a removed company.
+// refusal. A decided release still accepts approvals, because the issuers no longer count that of a removed company, or
+// one under a replaced root.
 func (e *Execution) addVote(request storedRequest, approval *wire.EscrowOperation_Approval) wire.Code {
 	company := e.getCompany()
 	if approvers, _ := escrow.ResolveApprovers(request.Header.Policy, e.Members); !slices.Contains(approvers, company) {
@@ -172,6 +173,7 @@ func (e *Execution) addVote(request storedRequest, approval *wire.EscrowOperatio
 	e.removeRevokedVotes(request)
 	if index := escrow.FindVote(request.Record.Votes, company); index >= 0 {
 		switch hasApproved := request.Record.Votes[index].Approval != nil; {
+		case hasApproved && request.IsDecided() && !e.isApprovalValid(request, index): // The company has a new root.
 		case hasApproved == (approval != nil): // The first vote keeps its time.
 			e.decideRequest(request)
 			return wire.Code_CODE_OK
@@ -185,6 +187,14 @@ func (e *Execution) addVote(request storedRequest, approval *wire.EscrowOperatio
 	e.addAuditEntry(action, request.Header, "id=%s", request.Body.GetID())
 	e.decideRequest(request)
 	return wire.Code_CODE_OK
+}
+
+// isApprovalValid reports whether the issuers count the approval at index. Like them, it ignores revocations, so no
+// company can replace its approval by itself, and thereby restart the delay of a decided release.
+func (e *Execution) isApprovalValid(request storedRequest, index int) bool {
+	e.extraWork += baseWork
+	_, err := request.Body.VerifyApproval(e.Chains, request.Record.Votes[index])
+	return err == nil
 }
 
 func (r storedRequest) removeVote(index int) {
