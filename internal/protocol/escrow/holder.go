@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A poll without a change is one lookup. activePollInterval leaves most of a second for the release itself.
+	// A poll without a change is one lookup. activePollInterval applies while any secret exists, because a request can be
+	// filed and approved between two polls. It leaves most of a second for the release itself.
 	emptyPollInterval  = 3 * time.Second
-	idlePollInterval   = time.Second
 	activePollInterval = 200 * time.Millisecond
 
 	// retryInterval follows each write, and failureRetryInterval a release that the holder's own checks have refused.
@@ -67,7 +67,7 @@ type Summary struct {
 func (h *Holder) Summarize(members *membership.MemberList, now time.Time) Summary {
 	summary := Summary{PollInterval: emptyPollInterval}
 	for _, secret := range h.secrets {
-		summary.PollInterval = idlePollInterval
+		summary.PollInterval = activePollInterval
 		if len(secret.Header.ListRemovedHolders(members)) > 0 {
 			summary.WeakenedCount++
 		}
@@ -76,7 +76,7 @@ func (h *Holder) Summarize(members *membership.MemberList, now time.Time) Summar
 		if !request.IsPending() || request.Body.ExpiresAtNs <= now.UnixNano() {
 			continue
 		}
-		summary.PendingCount, summary.PollInterval = summary.PendingCount+1, activePollInterval
+		summary.PendingCount++
 		approvers, _ := ResolveApprovers(request.Header.Policy, members)
 		if slices.Contains(approvers, h.Company) && FindVote(request.Record.Votes, h.Company) < 0 {
 			summary.AwaitingVoteCount++

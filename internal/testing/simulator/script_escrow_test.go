@@ -122,12 +122,14 @@ func (e *escrowScript) fileRequest(member int) escrow.Body {
 	return request.Body
 }
 
+func (e *escrowScript) buildApproval(body escrow.Body, member int) *wire.EscrowOperation {
+	id, approval := body.GetID(), body.SignApproval(e.companies[member].Operator.Credential, e.GetTime())
+	return &wire.EscrowOperation{RequestId: id[:], Kind: &wire.EscrowOperation_Approve{Approve: approval}}
+}
+
 func (e *escrowScript) approveRequest(body escrow.Body, members ...int) {
-	id := body.GetID()
 	for _, member := range members {
-		approval := body.SignApproval(e.companies[member].Operator.Credential, e.GetTime())
-		step := &wire.EscrowOperation{RequestId: id[:], Kind: &wire.EscrowOperation_Approve{Approve: approval}}
-		e.requireWrite(wire.Code_CODE_OK, e.companies[member].operator, step)
+		e.requireWrite(wire.Code_CODE_OK, e.companies[member].operator, e.buildApproval(body, member))
 	}
 }
 
@@ -204,13 +206,17 @@ func TestEscrowWithByzantineReplicasAndIssuers(t *testing.T) {
 	}
 }
 
+func startEscrowOnFourSites(t *testing.T, hostSite int) *escrowScript {
+	options := DefaultOptions(7)
+	options.Sites, options.Limits, options.UsesExchange = BuildConsortiumSites(hostSite), node.DefaultLimits(), true
+	options.MaxClockSkew = 30 * time.Second
+	return startEscrow(t, options, 0)
+}
+
 // The time runs from the sending of the last approval until the requester has the value. All hosts are at one site.
 func TestEscrowReleaseFollowsApprovalWithinOneSecondOnFourSites(t *testing.T) {
 	for hostSite := range 4 {
-		options := DefaultOptions(7)
-		options.Sites, options.Limits, options.UsesExchange = BuildConsortiumSites(hostSite), node.DefaultLimits(), true
-		options.MaxClockSkew = 30 * time.Second
-		e := startEscrow(t, options, 0)
+		e := startEscrowOnFourSites(t, hostSite)
 		for round := range 3 {
 			body := e.fileRequest(0)
 			e.approveRequest(body, 1, 2, 3)
@@ -222,5 +228,26 @@ func TestEscrowReleaseFollowsApprovalWithinOneSecondOnFourSites(t *testing.T) {
 			t.Logf("host_site=%d latency=%s", hostSite, latency)
 			require.Less(t, latency, time.Second)
 		}
+	}
+}
+
+// The approvals are sent together as soon as the request is saved. The hosts are at the most remote site, and the
+// rounds start at different phases of the issuers' polls.
+func TestEscrowReleaseFollowsImmediateApprovalsWithinOneSecondOnFourSites(t *testing.T) {
+	e := startEscrowOnFourSites(t, 3)
+	first := e.fileRequest(0)
+	e.approveRequest(first, 1, 2, 3, 4) // Opens the approvers' sessions.
+	e.waitForValue(first)
+	for round := range 8 {
+		require.NoError(t, e.RunFor(time.Duration(round)*130*time.Millisecond))
+		body := e.fileRequest(0)
+		approvalTime := e.GetTime()
+		for member := 1; member <= escrowApprovalCount; member++ {
+			e.sendWrite(e.companies[member].operator, e.buildApproval(body, member))
+		}
+		e.waitForValue(body)
+		latency := e.GetTime().Sub(approvalTime)
+		t.Logf("round=%d latency=%s", round, latency)
+		require.Less(t, latency, time.Second)
 	}
 }
