@@ -23,6 +23,8 @@ var (
 	ErrEscrowPending = fmt.Errorf("%w: the request is not decided yet", ErrDenied)
 	// ErrEscrowClosed reports a request that is expired, refused, canceled or void. It never releases anything more.
 	ErrEscrowClosed = fmt.Errorf("%w: the request is closed", ErrDenied)
+	// ErrEscrowDecided reports a refusal or cancellation that came after the decision, and has prevented nothing.
+	ErrEscrowDecided = fmt.Errorf("%w: the request is already decided, which is final", ErrDenied)
 )
 
 // The values of EscrowRequest.Status.
@@ -238,9 +240,13 @@ func (s *Session) readEscrowRequest(ctx context.Context, text string) (verifiedE
 		nil
 }
 
+// newClosedError says why a request that is not open accepts no vote or cancellation.
 func (r verifiedEscrowRequest) newClosedError() error {
 	cause := r.described.Status
 	switch cause {
+	case EscrowDecided:
+		return fmt.Errorf("request %s: %w: the decision is to %s %q", r.described.ID, ErrEscrowDecided,
+			r.described.Action, r.described.Name)
 	case EscrowExpired:
 		cause += " since " + r.described.ExpiresAt.Format(time.RFC3339)
 	case EscrowRefused:

@@ -22,6 +22,11 @@ const (
 // ErrEscrowInconsistent reports an escrowed version that no set of shares decrypts. Its writer is at fault.
 var ErrEscrowInconsistent = escrow.ErrInconsistent
 
+// missingSharesError matches ErrNoQuorum without its text, which blames the replicas.
+type missingSharesError struct{ error }
+
+func (missingSharesError) Unwrap() error { return ErrNoQuorum }
+
 // EscrowKey is the private key of one release request. With it, any replica's state or backup after the decision
 // yields the value, so it must be kept like the value itself.
 type EscrowKey struct {
@@ -69,8 +74,8 @@ func (s *Session) GetEscrowValue(ctx context.Context, id string, key *EscrowKey)
 		if !errors.Is(err, escrow.ErrTooFewShares) {
 			return nil, fmt.Errorf("%s version %d: %w", request.Body.Name, request.Header.Version, err)
 		}
-		waitErr = fmt.Errorf("request %s: %w of issuers: %w; shares came from %v",
-			id, ErrNoQuorum, err, request.described.ReleasedBy)
+		waitErr = missingSharesError{fmt.Errorf("request %s: %w; shares came from the issuers of %v",
+			id, err, request.described.ReleasedBy)}
 		select {
 		case <-time.After(interval):
 		case <-ctx.Done():

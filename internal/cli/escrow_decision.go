@@ -120,7 +120,7 @@ and can be repeated until the request expires.`,
 		if err != nil && keyErr != nil && request.Status == client.EscrowDecided && request.Action == "release" {
 			return addHint(fmt.Errorf("%w: %w", err, keyErr), "Run the command where the request was made, or pass --key-dir.")
 		} else if errors.Is(err, client.ErrNoQuorum) {
-			return addHint(err, "Run `heptad status` to see which replicas and issuers answer, or raise --timeout.")
+			return addHint(err, "Check `heptad status`, or raise --timeout. An issuer that withholds its share logs the cause.")
 		} else if err != nil {
 			return err
 		}

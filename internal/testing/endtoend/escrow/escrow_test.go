@@ -172,6 +172,12 @@ func (f *fixture) testIssuerOutage(t *testing.T) {
 	_, err = f.sessions[6].GetEscrowValue(ctx, request.ID, key)
 	require.ErrorIs(t, err, client.ErrNoQuorum)
 	f.requireStatus(t, 5, 5, "escrow", "get", request.ID)
+	_, cancelErr := f.sessions[6].CancelEscrowRequest(endtoend.NewContext(t), request.ID)
+	_, refuseErr := f.sessions[0].RefuseEscrowRequest(endtoend.NewContext(t), request.ID)
+	for _, err := range []error{cancelErr, refuseErr} {
+		require.NotErrorIs(t, err, client.ErrEscrowClosed, "the request still releases the value")
+		require.ErrorIs(t, err, client.ErrEscrowDecided)
+	}
 
 	f.StartIssuers(3)
 	value, err := f.sessions[6].GetEscrowValue(endtoend.NewContext(t), request.ID, key)
