@@ -194,7 +194,7 @@ groups:
         expr: heptad_issuer_escrow_weakened_secrets > 0
         labels: {severity: warning}
         annotations:
-          summary: "A removed company has a share of an escrowed secret. heptad escrow list names it."
+          summary: "A share of an escrowed secret is lost, or a removed company has one. heptad escrow list names it."
           runbook: docs/operations/alerts.md#heptadescrowweakened
       - alert: HeptadGatewayLinkDown
         expr: heptad_gateway_member_linked == 0

@@ -288,6 +288,8 @@ func TestE6ReleaseSurvivesRotationAndNewWrappingKey(t *testing.T) {
 	f.approveRequest(body, 1)
 	f.requireReleased(escrowValue, body)
 	require.Equal(t, escrow.ConvertToReport(false), f.readSecret().Record.Reports[6])
+	f.runIssuers(0)
+	require.Equal(t, 1, f.holders[0].Summarize(f.getMembers(), f.now).WeakenedCount)
 
 	f.approveRequest(f.fileReplacement("second value", buildPolicy(2, 0)), 0, 1)
 	for _, holder := range f.holders {

@@ -57,7 +57,7 @@ type Summary struct {
 	// AwaitingVoteCount is the number of pending requests on which the company may vote, and has not.
 	AwaitingVoteCount int
 	PendingCount      int
-	// WeakenedCount is the number of secrets with a share of a removed company.
+	// WeakenedCount is the number of secrets with a share that a removed company has, or that its holder has lost.
 	WeakenedCount int
 	// PollInterval is the time until the next page should be read.
 	PollInterval time.Duration
@@ -68,7 +68,8 @@ func (h *Holder) Summarize(members *membership.MemberList, now time.Time) Summar
 	summary := Summary{PollInterval: emptyPollInterval}
 	for _, secret := range h.secrets {
 		summary.PollInterval = activePollInterval
-		if len(secret.Header.ListRemovedHolders(members)) > 0 {
+		hasLostShare := slices.Contains(secret.Record.Reports, wire.EscrowReport_ESCROW_REPORT_INVALID)
+		if hasLostShare || len(secret.Header.ListRemovedHolders(members)) > 0 {
 			summary.WeakenedCount++
 		}
 	}

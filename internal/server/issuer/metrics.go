@@ -62,7 +62,7 @@ func (s *service) buildMonitoredProcess() monitoring.Process {
 				func() float64 { return float64(s.getEscrowSummary().PendingCount) }),
 			newGauge("escrow_unanswered_requests", "Pending escrow requests that lack this company's vote.",
 				func() float64 { return float64(s.getEscrowSummary().AwaitingVoteCount) }),
-			newGauge("escrow_weakened_secrets", "Escrowed secrets of which a removed company has a share.",
+			newGauge("escrow_weakened_secrets", "Escrowed secrets with a lost share, or one of a removed company.",
 				func() float64 { return float64(s.getEscrowSummary().WeakenedCount) }),
 			newGauge("connections", "Open connections.", func() float64 { return float64(s.connections.countEntries()) }),
 			newGauge("waiting_logins", "Logins that wait for admission.", func() float64 { return float64(s.loginStarts.CountWaiters()) }),
