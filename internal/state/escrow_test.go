@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -180,6 +181,16 @@ func TestE3RevocationCountsOnlyBeforeDecision(t *testing.T) {
 	f.requireReleased(escrowValue, decided)
 	f.approveRequest(pending, 2)
 	f.requireReleased(escrowValue, pending)
+}
+
+func TestEscrowRequestShowsNoVoteOfRevokedOperator(t *testing.T) {
+	f := newEscrowFixture(t, buildPolicy(2, 0))
+	body, approver := f.fileRequest(actionRelease), f.issueKey(2, pki.RoleOperator, "stolen")
+	f.requireVote(wire.Code_CODE_OK, approver, body)
+	f.requireWrite(wire.Code_CODE_OK, f.Companies[2].Operator, buildRevokeID(approver.Identity.ID))
+	f.runIssuers()
+	votes := f.readAsOwner(buildEscrowIDQuery(body)).Escrow.Requests[0].Votes
+	knownbugtest.ExpectFailure(t, `^Should be zero, but was 1`, func(t require.TestingT) { require.Zero(t, len(votes)) })
 }
 
 func TestE1OnlyApprovalsReplaceOrDestroy(t *testing.T) {
