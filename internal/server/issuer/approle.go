@@ -133,7 +133,7 @@ func (c *call) logInWithSecretID(
 			return err
 		}
 		chainTime = loginTime
-		identity, err = c.admitLogin(ctx, chain)
+		identity, err = c.admitLogin(ctx, chain, loginTime)
 		return err
 	}
 	response, err := c.appRoles.executeCall(ctx, storeCall)

@@ -149,6 +149,30 @@ func TestD2SessionReplacesSignaturesButNoRead(t *testing.T) {
 	require.Greater(t, signer.count.Load(), signatureCount, "an evicted session is opened again")
 }
 
+func TestD2SessionOfLoginHasSubjectOfSignedCall(t *testing.T) {
+	f, provider := newFixture(t), jwtlogintest.NewProvider(t)
+	f.settings.JWTLogins = []config.JWTLogin{provider.BuildRule("{sub}")}
+	f.crashAndRestart()
+	var lastSubject atomic.Pointer[wire.Subject]
+	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
+		if query.GetWraps() == nil {
+			return &wire.QueryResult{Code: wire.Code_CODE_OK}, nil
+		}
+		lastSubject.Store(query.GetWraps().Subject)
+		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}, nil
+	})
+	certified, err := f.caller.LogIn(t.Context(), provider.SignToken(map[string]any{"sub": "job"}), "", f.generateSigner())
+	require.NoError(t, err)
+	require.ErrorIs(t, f.fetchAbsentKey(t.Context(), certified.Credential, 1), issuerapi.ErrNotFound)
+	sessionSubject := lastSubject.Load()
+
+	f.service.sessions.Purge()
+	require.ErrorIs(t, f.fetchAbsentKey(t.Context(), certified.Credential, 1), issuerapi.ErrNotFound)
+	signedSubject := lastSubject.Load()
+	require.NotNil(t, signedSubject.RootSigned)
+	require.True(t, signedSubject.EqualVT(sessionSubject), "subject=%v, expected %v", sessionSubject, signedSubject)
+}
+
 func exchangeRequest(t *testing.T, conn *transport.Conn, request *wire.IssuerRequest) *wire.IssuerResponse {
 	require.NoError(t, conn.Send(request))
 	response := &wire.IssuerResponse{IsPending: true}

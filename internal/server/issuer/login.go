@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
@@ -43,7 +44,7 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", issuerapi.ErrInvalid, err)
 	}
-	identity, err := c.admitLogin(ctx, chain)
+	identity, err := c.admitLogin(ctx, chain, c.now)
 	if err != nil {
 		return nil, err
 	}
@@ -55,13 +56,15 @@ func (c *call) logInWorkload(ctx context.Context, message *wire.LoginCall) ([]*w
 	return []*wire.IssuerResult{{Kind: &wire.IssuerResult_Chain{Chain: chain}}}, nil
 }
 
-// admitLogin returns the identity of a chain that this process has just issued, if the cluster admits it.
-func (c *call) admitLogin(ctx context.Context, chain *wire.CertificateChain) (*membership.Identity, error) {
-	parsed, err := pki.ParseChain(chain)
+// admitLogin returns the identity of a chain that this process has issued at issuanceTime, if the cluster admits it.
+// It verifies the chain, because a session must have the identity of a signed call: a parsed one lacks RootSigned,
+// without which the cluster applies no exclusion of a restore (C5).
+func (c *call) admitLogin(
+	ctx context.Context, chain *wire.CertificateChain, issuanceTime time.Time,
+) (*membership.Identity, error) {
+	identity, err := c.verifyOwnChain(chain, issuanceTime, pki.RoleWorkload)
 	if err != nil {
 		return nil, err
 	}
-	identity := &membership.Identity{Identity: parsed.GetUnverifiedIdentity(), Member: c.member}
-	identity.Fingerprints = append(identity.Fingerprints, c.members.GetRootFingerprint(c.member))
 	return identity, c.checkAdmission(ctx, buildSubjectOf(&identity.Identity))
 }
