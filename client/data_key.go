@@ -207,11 +207,12 @@ func (s *Session) fetchDataKey(
 		return envelope.DataKey{}, err
 	}
 	for {
+		waitDuration := time.Since(startTime) // A late answer shows only that the wrap was missing after its call began.
 		keys, err := s.getDataKeys(ctx, []issuerapi.DataKeyName{name})
 		if err == nil {
 			return keys[0], nil
 		}
-		if !errors.Is(err, issuerapi.ErrNotFound) || cache.updateMissingWrap(wrapName{name, s.company}, startTime) {
+		if !errors.Is(err, issuerapi.ErrNotFound) || cache.updateMissingWrap(wrapName{name, s.company}, waitDuration) {
 			return envelope.DataKey{}, err
 		}
 		select {
@@ -223,14 +224,15 @@ func (s *Session) fetchDataKey(
 	}
 }
 
-// updateMissingWrap records the expiry of a wait for name that began at startTime, and reports whether one is recent.
-func (c *dataKeyCache) updateMissingWrap(name wrapName, startTime time.Time) (hasTimedOut bool) {
+// updateMissingWrap records the expiry of a wait for name that has lasted waitDuration, and reports whether one is
+// recent.
+func (c *dataKeyCache) updateMissingWrap(name wrapName, waitDuration time.Duration) (hasTimedOut bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if time.Since(c.missingWrapTimes[name]) < missingWrapBackoff {
 		return true
 	}
-	if time.Since(startTime) < missingWrapTimeout {
+	if waitDuration < missingWrapTimeout {
 		return false
 	}
 	evictIfFull(c.missingWrapTimes)

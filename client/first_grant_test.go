@@ -68,25 +68,45 @@ func TestFirstGrantWithUnknownOutcomeSendsNoWrapUntilItIsRepeated(t *testing.T) 
 	require.Equal(t, wrapCount, c.countSentWraps("org2"))
 }
 
+// grantBeforeWraps grants org1/default to org2, and returns a function that saves org2's wrap of version 1.
+func (c *testCluster) grantBeforeWraps() (saveWrap func()) {
+	c.grantWithoutWraps("org1/default", companyGrant.Grantee)
+	id := envelope.DataKeyID{ClusterID: c.Genesis.ClusterID, Namespace: "org1/default", Version: 1}
+	key := c.openSentWraps("org1", c.Companies[0].IssuerWrappingKey)[1]
+	recipient := envelope.Recipient{Company: "org2", Role: pki.RoleIssuer}
+	wrap, err := envelope.WrapDataKey(id, key, recipient, c.Companies[1].IssuerWrappingKey.GetPublicKey())
+	require.NoError(c.t, err)
+	wraps := []*wire.KeyWrap{{DataKeyVersion: 1, Company: "org2", Ciphertext: wrap}}
+	repair := &wire.Operation_RepairWraps{RepairWraps: &wire.RepairWraps{Namespace: id.Namespace, Wraps: wraps}}
+	return func() { c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: repair}) }
+}
+
 func TestReadBetweenGrantAndItsWrapsWaits(t *testing.T) {
 	c := startCluster(t)
 	owner, reader := c.openOperator(0), c.openWorkload(1)
 	c.requirePut(owner, "value")
-	grant := &wire.SetGrant{Namespace: "org1/default", Grant: &wire.Grant{Principal: companyGrant.Grantee, CanRead: true}}
-	c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: &wire.Operation_SetGrant{SetGrant: grant}})
-	id := envelope.DataKeyID{ClusterID: c.Genesis.ClusterID, Namespace: "org1/default", Version: 1}
-	recipient := envelope.Recipient{Company: "org2", Role: pki.RoleIssuer}
-	wrap, err := envelope.WrapDataKey(id, c.openSentWraps("org1", c.Companies[0].IssuerWrappingKey)[1], recipient, c.Companies[1].IssuerWrappingKey.GetPublicKey())
-	require.NoError(t, err)
-	repair := &wire.RepairWraps{Namespace: id.Namespace, Wraps: []*wire.KeyWrap{{DataKeyVersion: 1, Company: "org2", Ciphertext: wrap}}}
+	saveWrap := c.grantBeforeWraps()
 	var timer atomic.Pointer[time.Timer]
 	c.runBeforeReply(func(query *wire.Query) bool { return query.GetWraps() != nil }, func() {
-		timer.Store(time.AfterFunc(100*time.Millisecond, func() {
-			c.executeOperation(c.Companies[0].Operator, &wire.Operation{Kind: &wire.Operation_RepairWraps{RepairWraps: repair}})
-		}))
+		timer.Store(time.AfterFunc(100*time.Millisecond, saveWrap))
 	})
 	c.requireValue(reader, "value")
 	require.False(t, timer.Load().Stop())
+}
+
+func TestLateAnswerOfMissingWrapEndsNoWait(t *testing.T) {
+	t.Parallel()
+	const missingWrapTimeout = 3 * time.Second
+	c := startCluster(t)
+	owner, reader := c.openOperator(0), c.openWorkload(1)
+	c.requirePut(owner, "value")
+	saveWrap := c.grantBeforeWraps()
+	// The reader takes the issuer's answer only together with the commitment.
+	c.runBeforeReply(func(query *wire.Query) bool { return len(query.GetCommitments().GetVersions()) == 1 }, func() {
+		time.Sleep(missingWrapTimeout)
+		saveWrap()
+	})
+	c.requireValue(reader, "value")
 }
 
 // openSentWraps returns, by version, the keys of org1/default that privateKey opens in any executed request.
