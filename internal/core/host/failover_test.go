@@ -8,6 +8,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -129,6 +130,22 @@ func TestHostWithoutGatewaysUsesItsCompanysEmbeddedOne(t *testing.T) {
 	f.replaceHost(0)
 	f.requireSuccess(f.startGet(f.session))
 	require.Equal(t, companyGatewayCount, f.getCurrentGateway())
+}
+
+func TestHostReadsWhileEachGatewayReachesOnlyItsOwnMember(t *testing.T) {
+	f := newFixture(t, localRoundTrips)
+	for _, g := range f.gateways {
+		for member := range memberCount {
+			if g.index != companyGatewayCount+member {
+				g.disconnectLink(member)
+			}
+		}
+	}
+	get := f.startGet(f.session)
+	f.runFor(30 * time.Second)
+	knownbugtest.ExpectFailure(t, `the get has no result`, func(t require.TestingT) {
+		require.True(t, get.isDone && get.err == nil, "the get has no result: err=%v", get.err)
+	})
 }
 
 func TestNewStandbyCarriesARequestForItsAccount(t *testing.T) {
