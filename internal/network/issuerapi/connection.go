@@ -55,8 +55,8 @@ type connection struct {
 	established  chan struct{}
 	conn         *transport.Conn
 	certificates []*x509.Certificate
-	// window holds the weights of calls.
-	window *semaphore.Weighted
+	// window holds the weights of all calls, and anonymousWindow of those without a credential.
+	window, anonymousWindow *semaphore.Weighted
 
 	// endpoint.mutex guards the rest.
 	userCount int
@@ -80,6 +80,7 @@ func (e *endpoint) startConnection(members *membership.MemberList, isNewHost boo
 		window:      semaphore.NewWeighted(CallWindowBytes),
 		sessionKeys: map[wire.Digest][]byte{},
 	}
+	c.anonymousWindow = semaphore.NewWeighted(MaxAnonymousCallCount * ComputeCallWeight(0))
 	c.lifetime, c.end = context.WithCancelCause(context.Background())
 	c.untilStall, c.markStalled = context.WithCancel(context.Background())
 	c.stallTimer = time.AfterFunc(e.getStallTimeout(), c.handleStall)

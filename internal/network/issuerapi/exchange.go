@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -84,7 +86,7 @@ func (c *connection) sendAndWait(
 		return nil, fmt.Errorf("%w: %d bytes, limit %d", ErrInvalid, size, MaxRequestBytes)
 	}
 	sent := &openCall{weight: ComputeCallWeight(size), call: call, response: make(chan *wire.IssuerResponse, 1)}
-	if err := c.acquireWindow(ctx, sent.weight); err != nil {
+	if err := c.acquireWeight(ctx, sent); err != nil {
 		return nil, err
 	}
 	c.sendCall(sent, request)
@@ -102,15 +104,36 @@ func (c *connection) sendAndWait(
 	return nil, context.Cause(c.lifetime)
 }
 
-// acquireWindow waits until the connection has room for a call, or has ended.
-func (c *connection) acquireWindow(ctx context.Context, weight int64) error {
-	if c.window.TryAcquire(weight) {
+// acquireWeight waits until the connection has room for a call, or has ended.
+func (c *connection) acquireWeight(ctx context.Context, sent *openCall) error {
+	if sent.call.credential != nil {
+		return c.acquireWindow(ctx, c.window, sent.weight)
+	}
+	if err := c.acquireWindow(ctx, c.anonymousWindow, sent.weight); err != nil {
+		return err
+	}
+	err := c.acquireWindow(ctx, c.window, sent.weight)
+	if err != nil {
+		c.anonymousWindow.Release(sent.weight)
+	}
+	return err
+}
+
+func (c *connection) releaseWeight(answered *openCall) {
+	c.window.Release(answered.weight)
+	if answered.call.credential == nil {
+		c.anonymousWindow.Release(answered.weight)
+	}
+}
+
+func (c *connection) acquireWindow(ctx context.Context, window *semaphore.Weighted, weight int64) error {
+	if window.TryAcquire(weight) {
 		return nil
 	}
 	waitContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.lifetime, cancel)()
-	if c.window.Acquire(waitContext, weight) == nil {
+	if window.Acquire(waitContext, weight) == nil {
 		return nil
 	}
 	if err := ctx.Err(); err != nil {
@@ -160,7 +183,7 @@ func (c *connection) receiveResponse() error {
 	case !response.IsPending:
 		c.endpoint.caller.hasAnswer.Store(true)
 		c.endpoint.caller.retries.Refill()
-		c.window.Release(answered.weight)
+		c.releaseWeight(answered)
 		answered.response <- response
 	case answered.call.onPending != nil:
 		answered.call.onPending()

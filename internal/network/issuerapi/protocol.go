@@ -35,6 +35,9 @@ const (
 	CallWindowBytes = 2 * MaxRequestBytes
 	// MaxConcurrentCallCount small calls fill the window.
 	MaxConcurrentCallCount = 32
+	// MaxAnonymousCallCount is the part of those that a caller lets logins and enrollments take. They can wait for an
+	// identity provider, which must not delay running workloads (D4). It exceeds an agent's logins of one provider.
+	MaxAnonymousCallCount = 28
 	// MaxTokenBytes bounds an enrollment token.
 	MaxTokenBytes = 512
 	// MaxJWTBytes bounds the JWT of a login.

@@ -3,6 +3,7 @@ package issuer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -207,6 +208,41 @@ func TestD2SessionServesOnlyUnwrapsOnItsConnectionUntilItsExpiry(t *testing.T) {
 	tokens := &wire.CreateTokensCall{WorkloadNames: []string{"web"}, LifetimeNs: int64(time.Hour)}
 	request.Call = wire.Encode(&wire.IssuerCall{Kind: &wire.IssuerCall_CreateTokens{CreateTokens: tokens}})
 	require.Equal(t, wire.IssuerFailure_REASON_DENIED, exchangeRequest(t, own, request).GetFailure().GetReason())
+}
+
+func TestD4BlockedLoginsLeaveRoomForUnwrapsOnTheirConnection(t *testing.T) {
+	t.Parallel()
+	f, provider := newFixture(t), jwtlogintest.NewProvider(t)
+	f.settings.JWTLogins = []config.JWTLogin{provider.BuildRule("{sub}")}
+	var blockedCount, timeoutCount atomic.Int64
+	f.restartWithCluster(func(ctx context.Context, query *wire.Query) (*wire.QueryResult, error) {
+		if query.GetAdmission() != nil {
+			blockedCount.Add(1)
+			if <-ctx.Done(); errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				timeoutCount.Add(1)
+			}
+		}
+		return &wire.QueryResult{Code: wire.Code_CODE_NOT_FOUND}, ctx.Err()
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	var logins errgroup.Group
+	for index := range 2 * issuerapi.MaxConcurrentCallCount {
+		token, signer := provider.SignToken(map[string]any{"sub": fmt.Sprint("job", index)}), f.generateSigner()
+		logins.Go(func() error {
+			for ctx.Err() == nil { // A starved issuer refuses some.
+				_, _ = f.caller.LogIn(ctx, token, "", signer)
+			}
+			return nil
+		})
+	}
+	isWindowFull := func() bool { return blockedCount.Load() >= issuerapi.MaxAnonymousCallCount }
+	require.Eventually(t, isWindowFull, time.Minute, time.Millisecond)
+	for range 8 {
+		require.ErrorIs(t, f.fetchAbsentKey(t.Context(), f.operator, 1), issuerapi.ErrNotFound)
+		require.Zero(t, timeoutCount.Load(), "an unwrap has waited for clusterTimeout to end a login")
+	}
+	cancel()
+	require.NoError(t, logins.Wait())
 }
 
 func TestD4ExcessLoginIsRefusedWhileUnwrapsAreServed(t *testing.T) {
