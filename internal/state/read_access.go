@@ -135,7 +135,10 @@ func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.Q
 }
 
 func (q *queryEvaluator) readAdmission(query *wire.AdmissionQuery) *wire.QueryResult {
-	_, code := q.admitSubject(query.GetSubject(), query.GetSubject().GetId() == q.reader.ID)
+	subject, code := q.admitSubject(query.GetSubject(), query.GetSubject().GetId() == q.reader.ID)
+	if code == wire.Code_CODE_OK && q.reader.Role == pki.RoleIssuer && q.isLoginBeforePublication(subject) {
+		code = wire.Code_CODE_CONFLICT
+	}
 	result := &wire.QueryResult{Code: code}
 	if code == wire.Code_CODE_OK && query.IncludeRevocationSequence {
 		result.RevocationSequence = q.loadCompany(q.getCompanyName(q.reader.Member)).GetInvalidationSequence()

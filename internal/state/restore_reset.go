@@ -143,13 +143,23 @@ func (e *executor) extendReset(company string) {
 	}
 }
 
+// isLoginBeforePublication reports whether subject is a workload without a verified certificate, whose company has yet
+// to publish its wrapping keys after a restore. A JWT outlives the restore, and another company may already have
+// granted to a prefix, so no workload logs in until its company could repeat the revocations of the lost history.
+func (r *recordReader) isLoginBeforePublication(subject *membership.Identity) bool {
+	return subject.Role == pki.RoleWorkload && subject.RootSigned == nil && r.awaitsPublication(subject.Member)
+}
+
+// awaitsPublication reports whether member has not published its wrapping keys since a restore has reset its access.
+func (r *recordReader) awaitsPublication(member int) bool {
+	trust := r.loadCompany(r.getCompanyName(member)).GetRestoredTrust()
+	return trust.GetIsReset() && !trust.IsConfirmed
+}
+
 // completeReset lets the signer's company receive wraps again. It follows the publication of both wrapping keys, of
 // which admission has shown that the root has signed the issuer's after the restore.
 func (e *executor) completeReset() {
-	if trust := e.loadCompany(
-		e.getCompanyName(e.signer.Member),
-	).GetRestoredTrust(); trust.GetIsReset() &&
-		!trust.IsConfirmed {
+	if e.awaitsPublication(e.signer.Member) {
 		e.updateSignerCompany(func(record *wire.CompanyRecord) {
 			record.RestoredTrust.IsConfirmed, record.RestoredTrust.ChangeSequence = true, e.head.Sequence
 		})

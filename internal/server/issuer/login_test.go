@@ -38,3 +38,19 @@ func TestLoginYieldsShortCertificateThatCannotBeRenewed(t *testing.T) {
 	_, err = f.caller.LogIn(t.Context(), token, "", f.generateSigner())
 	require.ErrorIs(t, err, issuerapi.ErrDenied)
 }
+
+// The cluster recognizes a login by a subject without RootSigned. A running workload retries an unavailable issuer.
+func TestLoginBeforePublicationAfterRestoreIsUnavailable(t *testing.T) {
+	f, provider := newFixture(t), jwtlogintest.NewProvider(t)
+	f.settings.JWTLogins = []config.JWTLogin{provider.BuildRule("ci/{repository}")}
+	f.crashAndRestart()
+	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
+		if subject := query.GetAdmission().GetSubject(); subject != nil && subject.RootSigned == nil {
+			return &wire.QueryResult{Code: wire.Code_CODE_CONFLICT}, nil
+		}
+		return buildWrappingKeysResult(f.company.IssuerWrappingKey), nil
+	})
+	_, err := f.caller.LogIn(t.Context(), provider.SignToken(map[string]any{"repository": "api"}), "", f.generateSigner())
+	require.ErrorIs(t, err, issuerapi.ErrUnavailable)
+	require.ErrorContains(t, err, "publish-keys")
+}
