@@ -10,6 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/state/escrowtable"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -84,7 +85,7 @@ func (r *recordReader) listSuspensions() (changes []*wire.TrustChange) {
 
 // ListLaterWrites names up to maxCount of the keys, namespaces, revocations and suspensions with a write after
 // sequence, which a restore to sequence would discard, and returns how many there are. A restore keeps member lists,
-// and replaces all signing and wrapping keys, so those do not count.
+// and replaces all signing and wrapping keys, so those do not count. All escrowed secrets and requests count as one.
 func ListLaterWrites(known mvcc.Reader, sequence uint64, maxCount int) (names []string, totalCount int, err error) {
 	records := openRecords(known)
 	addName := func(name string, isLater bool) {
@@ -127,6 +128,7 @@ func ListLaterWrites(known mvcc.Reader, sequence uint64, maxCount int) (names []
 	for _, suspension := range records.listSuspensions() {
 		addName("the suspension of "+suspension.Company, records.loadMembership().GetChangeSequence() > sequence)
 	}
+	addName("the escrow", escrowtable.LoadLastChange(escrowStore{reader: records}) > sequence)
 	return names, totalCount, records.err
 }
 

@@ -73,6 +73,9 @@ func loadHead(reader Reader) *wire.EscrowHeadRecord {
 	return head
 }
 
+// LoadLastChange returns the sequence number of the latest change of a secret or a request, or 0.
+func LoadLastChange(reader Reader) uint64 { return loadHead(reader).Sequence }
+
 func loadCompany(reader Reader, company string) *wire.EscrowCompanyRecord {
 	record := &wire.EscrowCompanyRecord{}
 	loadRecord(reader, buildKey(SecretPrefix, kindCompany, company), record)
