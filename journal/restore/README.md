@@ -90,3 +90,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [2171-first-return-taken-for-a-missed-one](2171-first-return-taken-for-a-missed-one.md) | A first return is taken for a missed one (open) |
 | [2740-a-restore-returns-no-access](2740-a-restore-returns-no-access.md) | A restore returns data and no access |
 | [2741-successors-of-the-tests-of-withdrawals](2741-successors-of-the-tests-of-withdrawals.md) | Successors of the tests of withdrawals |
+| [2790-test-of-the-restore-without-access](2790-test-of-the-restore-without-access.md) | A test of the restore that returns no access |
