@@ -136,7 +136,7 @@ func (q *queryEvaluator) readWrappingKeys(query *wire.WrappingKeysQuery) *wire.Q
 
 func (q *queryEvaluator) readAdmission(query *wire.AdmissionQuery) *wire.QueryResult {
 	subject, code := q.admitSubject(query.GetSubject(), query.GetSubject().GetId() == q.reader.ID)
-	if code == wire.Code_CODE_OK && q.reader.Role == pki.RoleIssuer && q.isLoginBeforePublication(subject) {
+	if code == wire.Code_CODE_OK && q.reader.Role == pki.RoleIssuer && q.isWorkloadBeforePublication(subject) {
 		code = wire.Code_CODE_CONFLICT
 	}
 	result := &wire.QueryResult{Code: code}

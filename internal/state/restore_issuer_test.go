@@ -55,9 +55,7 @@ func TestC5NoWorkloadLogsInUntilItsCompanyPublishesKeys(t *testing.T) {
 	f.reissueCredentials(1)
 	grantee, issuer := f.Companies[1], f.issueKey(1, pki.RoleIssuer, "")
 	buildLoginQuery := func(name string) *wire.Query {
-		subject := buildSubject(f.issueKey(1, pki.RoleWorkload, name))
-		subject.RootSigned = nil
-		return buildAdmissionQuery(subject)
+		return buildAdmissionQuery(buildSubject(f.issueKey(1, pki.RoleWorkload, name)))
 	}
 	revoked, other := buildLoginQuery("revoked"), buildLoginQuery("other")
 	f.requireRead(wire.Code_CODE_CONFLICT, issuer, revoked)

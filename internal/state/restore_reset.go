@@ -143,11 +143,11 @@ func (e *executor) extendReset(company string) {
 	}
 }
 
-// isLoginBeforePublication reports whether subject is a workload without a verified certificate, whose company has yet
-// to publish its wrapping keys after a restore. A JWT outlives the restore, and another company may already have
+// isWorkloadBeforePublication reports whether subject is a workload whose company has yet to publish its
+// wrapping keys after a restore. A JWT outlives the restore, and another company may already have
 // granted to a prefix, so no workload logs in until its company could repeat the revocations of the lost history.
-func (r *recordReader) isLoginBeforePublication(subject *membership.Identity) bool {
-	return subject.Role == pki.RoleWorkload && subject.RootSigned == nil && r.awaitsPublication(subject.Member)
+func (r *recordReader) isWorkloadBeforePublication(subject *membership.Identity) bool {
+	return subject.Role == pki.RoleWorkload && r.awaitsPublication(subject.Member)
 }
 
 // awaitsPublication reports whether member has not published its wrapping keys since a restore has reset its access.

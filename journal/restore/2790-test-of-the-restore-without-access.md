@@ -35,6 +35,9 @@ Now no workload logs in until its company has published its keys, and the runboo
 | Admit no workload of such a company | Running workloads exit when they are refused, and the switch of protocol version would end those under a later CA |
 | Refuse the login in the issuer's admission query | Chosen. A login is the only way to a certificate that needs no operator after the restore. The query is made anyway, and the client retries |
 
+The first version recognized a login by a subject without `RootSigned`. A concurrent fix gave logins that field, which disabled the check, and the issuer's test failed.
+The check now covers every admission query about a workload, so a renewal waits for the publication too.
+
 **A restore silently discarded escrowed secrets.** After a backup and an `escrow put`, `plan`, `approve` and `apply` accepted that backup beside four intact disks. The check for later
 writes scans a list of tables, and escrow was added beside it. It now reads the escrow's last change. That also counts requests and reports, for which the remedy is the same.
 

@@ -82,7 +82,7 @@ func (c *call) readForSubject(ctx context.Context, subject *wire.Subject, query 
 		return nil, fmt.Errorf("%w: %s is revoked, or its company does not vote", issuerapi.ErrDenied, subject.Id)
 	case wire.Code_CODE_DENIED:
 		return nil, fmt.Errorf("%w: %s has no access", issuerapi.ErrDenied, subject.Id)
-	case wire.Code_CODE_CONFLICT: // Only the admission of a login has this code.
+	case wire.Code_CODE_CONFLICT: // Only the admission of a workload has this code.
 		return nil, fmt.Errorf("%w: after a restore, no workload logs in until its company has run "+
 			"`heptad company publish-keys`", issuerapi.ErrUnavailable)
 	case wire.Code_CODE_NOT_FOUND, wire.Code_CODE_NAMESPACE_NOT_FOUND:

@@ -39,13 +39,13 @@ func TestLoginYieldsShortCertificateThatCannotBeRenewed(t *testing.T) {
 	require.ErrorIs(t, err, issuerapi.ErrDenied)
 }
 
-// The cluster recognizes a login by a subject without RootSigned. A running workload retries an unavailable issuer.
+// A running workload retries an unavailable issuer.
 func TestLoginBeforePublicationAfterRestoreIsUnavailable(t *testing.T) {
 	f, provider := newFixture(t), jwtlogintest.NewProvider(t)
 	f.settings.JWTLogins = []config.JWTLogin{provider.BuildRule("ci/{repository}")}
 	f.crashAndRestart()
 	f.setCluster(func(query *wire.Query) (*wire.QueryResult, error) {
-		if subject := query.GetAdmission().GetSubject(); subject != nil && subject.RootSigned == nil {
+		if query.GetAdmission() != nil {
 			return &wire.QueryResult{Code: wire.Code_CODE_CONFLICT}, nil
 		}
 		return buildWrappingKeysResult(f.company.IssuerWrappingKey), nil
