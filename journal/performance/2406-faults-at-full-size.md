@@ -23,3 +23,7 @@ The checker found no violation in 14 million operations. The shares say little, 
 | Its key is revoked, at 10,000 writes a second | Two epochs in 154 ms; 1 to 6% of the writes of those 5 s were late |
 
 Both weaknesses of the product that this showed are fixed in [2408](../consensus/2408-a-slow-primary-caused-its-own-excuse.md).
+
+## Run 2: the full load
+
+The same question at the full load, with the watches and revocations, after the changes to bindings, sources, data keys and the start of watches. `steady` and `read_burst` are whole, and the later phases are shortened to 490 s.
