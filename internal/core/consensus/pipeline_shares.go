@@ -35,9 +35,11 @@ type pipelineShares struct {
 	lightTime, bulkResumeTime time.Time
 
 	// These hold for the next block.
-	sequence     uint64
-	shareCost    int
-	isBulkPaused bool
+	sequence  uint64
+	shareCost int
+	// lightShareCost also has what fills the round trip. A fleet's light requests need that, and it is no queue.
+	lightShareCost int
+	isBulkPaused   bool
 }
 
 type proposedCost struct {
@@ -61,6 +63,7 @@ func (c *Core) updatePipelineShares() {
 	if c.Clock.Now.Sub(shares.lightTime) < lightRequestTimeout {
 		shares.shareCost = c.getPipelineCost() / pipelineShareCount
 	}
+	shares.lightShareCost = max(shares.shareCost, pipelineCost/pipelineShareCount+c.getRoundTripCost())
 	shares.isBulkPaused = c.isCheckpointLagging && c.queue.cost >= operation.FullBlockCost && !c.Clock.IsDue(shares.bulkResumeTime) && !c.isForwardNearlyLate()
 }
 
@@ -72,10 +75,13 @@ func (c *Core) isForwardNearlyLate() bool {
 
 // getRoom returns how much more the share of entry may take. One entry of any cost fits into any room.
 func (s *pipelineShares) getRoom(entry *queueEntry) int {
-	if s.isBulkPaused && !entry.isLight {
+	shareCost := s.shareCost
+	if entry.isLight {
+		shareCost = s.lightShareCost
+	} else if s.isBulkPaused {
 		return 0
 	}
-	return max(0, s.shareCost-s.costs[entry.getShareKey()])
+	return max(0, shareCost-s.costs[entry.getShareKey()])
 }
 
 func (s *pipelineShares) hasRoomFor(entry *queueEntry) bool {

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -89,6 +90,28 @@ func TestO1FloodOfSmallRequestsFillsOnlyItsCompanysShares(t *testing.T) {
 	}
 	f.advanceClock(5 * time.Millisecond)
 	f.requireProposedCounts(proposedCount+2, 0)
+}
+
+func TestO1LightRequestsOfOneCompanyFillTheRoundTrip(t *testing.T) {
+	const roundTrip, workloadCount = 39 * time.Millisecond, 400
+	f := newFixture(t)
+	f.becomePrimary()
+	for _, member := range quorumMembers {
+		status, _ := f.core.GetPeerStatus(member)
+		f.core.HandleStatus(member, status, roundTrip)
+	}
+	require.Equal(t, roundTrip, f.core.GetMinRoundTrip())
+	for index := range workloadCount {
+		require.True(t, f.core.EnqueueRequest(buildWorkload(0, fmt.Sprint("workload", index)), 0, f.buildPuts(20)))
+	}
+	for range 20 {
+		f.advanceClock(roundTrip)
+	}
+	proposedCount, _ := f.countProposedRequests()
+	require.InDelta(t, 3<<20, proposedCount*f.buildPuts(20).ComputeCost(), 1<<17)
+	require.True(t, f.core.EnqueueRequest(buildWorkload(1, "other"), 0, f.buildPuts(1)))
+	f.advanceClock(roundTrip)
+	f.requireProposedCounts(proposedCount+1, 0)
 }
 
 // BenchmarkAdvanceWithFullShares measures one step of a primary at which the floods of two companies wait for their shares.
