@@ -65,7 +65,7 @@ $(PEER_DIRECTORY)/prometheus/bin/prometheus:
 check-install:
 	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/testing/endtoend
 
-.PHONY: build-tests test-packages test-packages-split test-harness test-simulator
+.PHONY: build-tests test-storage test-packages test-packages-split test-harness test-simulator
 test:
 	$(MAKE) test-packages
 	$(MAKE) test-harness
@@ -75,6 +75,9 @@ build-tests:
 SEPARATE_PACKAGES = /cmd/heptad-harness /internal/testing/simulator
 test-packages:
 	go test -timeout 30m $$(go list ./... | grep -v $(SEPARATE_PACKAGES:%=-e %$$))
+# These need a page cache, so .ci/run repeats them on a disk.
+test-storage:
+	go test -count=1 ./internal/storage/...
 # The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
 test-harness:
 	go test -timeout 30m ./cmd/heptad-harness

@@ -81,7 +81,9 @@ func (n *Node) saveBoundAuthority(member int) {
 		return
 	}
 	authorities[member] = authorities[member].CloneVT() // A record that is not written yet may refer to it.
-	authorities[member].Fingerprint = binding.Channel.RootSigned.GetFingerprint()
+	authority, bound := authorities[member], binding.Channel.RootSigned
+	// A restore admits a CA by its date.
+	authority.Fingerprint, authority.NotBeforeS = bound.GetFingerprint(), max(authority.NotBeforeS, bound.GetNotBeforeS())
 	n.recovery.memberAuthorities = authorities
 	n.saveReplicaState()
 }

@@ -100,6 +100,18 @@ func TestFleetKeepsItsServiceLevel(t *testing.T) {
 	require.Greater(t, f.checkedRevocationCount, 10)
 }
 
+// Without a preceding overload, no host is exempt.
+func TestF1KilledGatewayDelaysNoLaterRequest(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	f.killGateway(f.members[0].exchange.getCurrentGateway())
+	failover := f.runPhase(t, 2*time.Second)
+	require.NoError(t, f.RunFor(writeLimit))
+	require.Greater(t, failover.end.gatewayChangeCount, failover.start.gatewayChangeCount)
+	require.EqualValues(t, 1, failover.getOnTimeShare(), "F1 violated: a get that started after the kill was late")
+	require.EqualValues(t, 1, getOnTimeShare(failover.listPuts(), writeLimit))
+}
+
 func (f *fleet) testRestart(t *testing.T) {
 	const member = 2
 	before := f.getCounters()
