@@ -74,13 +74,13 @@ build-tests:
 	go test -exec true ./... >/dev/null
 SEPARATE_PACKAGES = /cmd/heptad-harness /internal/testing/simulator
 test-packages:
-	go test -timeout 30m $$(go list ./... | grep -v $(SEPARATE_PACKAGES:%=-e %$$))
+	go test -timeout 30m $(CLUSTER_TEST_FLAGS) $(PACKAGE_TEST_FLAGS) $$(go list ./... | grep -v $(SEPARATE_PACKAGES:%=-e %$$))
 # These need a page cache, so .ci/run repeats them on a disk.
 test-storage:
 	go test -count=1 ./internal/storage/...
 # The harness's tests assert which timer deposes a primary, or that none does, so they run on their own.
 test-harness:
-	go test -timeout 30m ./cmd/heptad-harness
+	go test -timeout 30m $(CLUSTER_TEST_FLAGS) ./cmd/heptad-harness
 # The simulator's tests use every core, so they must not run beside tests with wall-clock limits. They have none.
 test-simulator:
 	go test -timeout 30m $(SIMULATOR_TEST_FLAGS) ./internal/testing/simulator
@@ -88,7 +88,7 @@ test-simulator:
 test-packages-split: SEPARATE_PACKAGES += /internal/testing/endtoend
 test-packages-split: test-packages test-end-to-end-run test-end-to-end-skip
 test-end-to-end-%:
-	go test -timeout 30m -$* '^Test[A-Q]' ./internal/testing/endtoend
+	go test -timeout 30m $(CLUSTER_TEST_FLAGS) -$* '^Test[A-Q]' ./internal/testing/endtoend
 
 # Each upgrades a cluster of a released binary to this tree's, and needs a git clone that has its commit: test-upgrade
 # from v0.4.0, and test-upgrade-exchange from v0.5.0 to a build with the tag exchange, which has another client protocol.
@@ -240,7 +240,7 @@ test-race-client: RACE_PACKAGES = ./client ./internal/server/agent/...
 # -p and -parallel keep the clusters from starving each other.
 test-race test-race-state test-race-client:
 	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
-	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m -p 4 -parallel 6 \
+	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m -p 6 -parallel 4 $(CLUSTER_TEST_FLAGS) \
 		-skip "$$(echo $(RACE_SKIPPED_TESTS) | tr ' ' '|')" $(RACE_PACKAGES); test_status=$$?; \
 	! grep -rh '' "$$report_directory" && exit $$test_status
 

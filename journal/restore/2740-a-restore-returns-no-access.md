@@ -25,7 +25,7 @@ The steps after `apply` are ordinary commands: `company reissue`, `publish-keys`
 | Bind each certificate to the cluster ID instead of a time | Stronger against a wrong clock, but `create-operator` and `sign-workload-ca` have only the root. Instead, an approver's own clock also counts for its own certificates, and `apply` waits until the time has passed |
 | Keep the grants dormant until `publish-keys`, so that `access export` lists them | Removing them is then unbounded work in one transaction, and whoever forgets the export loses them |
 | Let a plan keep its source's protocol version | Execution under those versions is frozen, so it would restore the grants. Every plan now has revision 5 |
-| Keep the grants of a company that is removed in the source | It may have returned in the lost history and removed them (issue 7). The cost is that its namespaces are closed until it returns |
+| Keep the grants of a company that is removed in the source | It may have returned in the lost history and removed them (known issue 7). The cost is that its namespaces are closed until it returns |
 | Delete the execution of earlier plans | `backup export --restored-source` derives an earlier restore's first state, and replay needs confirmations |
 
 A surviving disk's later block, removed grant, revoked ID or suspension now counts as a later write, so the commands refuse a source without it unless told to discard it.

@@ -4,10 +4,17 @@
 The machine has 32 virtual cores, and its host withheld up to 65% of them. `go test` sizes everything by the 32: that many packages at once, that many parallel tests in each, and that many threads in each of a cluster's 14 processes.
 It also linked about a hundred test binaries onto the disk on which those clusters sync.
 
-**Change.** No test, limit or seed has changed. `.ci/run` compiles the tests first. The steps that start many clusters then run with `GOMAXPROCS=8`, which also bounds the packages and the parallel tests, and keep their files in memory if there is room.
-The race detector no longer runs beside the upgrade, Kubernetes, runbook and migration tests. The harness's tests, the databases, the peers and the independent check still use the disk and all cores.
+**First attempt.** Compile the tests first, run them with `GOMAXPROCS=8`, which also bounds the packages and the parallel tests, and keep their files in memory. Beside other work, at a load average of 200 to 400 and 60% steal,
+most packages then passed. But in two of two runs, `server/replica` again had tests whose whole process stalled for seconds.
 
-**Evidence.** One run with ten packages, eight parallel tests and four threads, beside other work with a load average of 200 to 400 and 60 to 65% steal: 101 packages finished before I stopped it, and four tests failed.
-Two needed over a minute for a large write or deletion, and two were bursts against the agent. That is not a controlled comparison.
+**Cause.** Alone, one of those tests took 3 to 4 s of user time and 11 to 17 s in the kernel. 72% of its profile was page faults, mostly waiting for a page table's lock, whose holder waited for other virtual cores to flush their TLBs.
+The more cores a process has run on, the likelier one of them is absent. Single runs of that test:
+
+| Cores that it may use | 32 | 4 | 2 |
+|---|---|---|---|
+| Kernel time, s | 13.5, 11.8 | 5.6, 5.7 | 2.7 |
+
+**Change.** No test, limit or seed has changed. `.ci/pin-cores` gives each test binary, with its servers, four cores that no other one has, and makes it wait for them. The tests must pass on two cores anyway.
+They are compiled first, and the steps with many clusters keep their files in memory if there is room. The storage tests also run on the disk. The race detector no longer runs beside the upgrade, Kubernetes, runbook and migration tests.
 
 **Rejected.** Repeating failed tests would hide real races. Longer timeouts would loosen the tests that assert a bound.

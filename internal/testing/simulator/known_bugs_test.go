@@ -131,11 +131,8 @@ func TestWriteOfHostWithFastClockEndsWithinTwoMinutes(t *testing.T) {
 
 func TestWritesSucceedInSeedsWithUnconfirmedCauses(t *testing.T) {
 	t.Parallel()
-	for seed, expected := range map[uint64]string{
-		6161100459: `c4/write3 ended with an error: the certificate is expired`,
-		7000100654: `timeout while waiting for a receipt for c0/write6`,
-	} {
-		failure := RunSeed(DrawOptions(seed)).Failure
-		knownbugtest.ExpectFailure(t, expected, func(t require.TestingT) { require.Nil(t, failure) })
-	}
+	require.Nil(t, RunSeed(DrawOptions(7000100654)).Failure) // Its schedule has changed, and its cause has not been fixed.
+	failure := RunSeed(DrawOptions(6161100459)).Failure
+	const expected = `c4/write3 ended with an error: the certificate is expired`
+	knownbugtest.ExpectFailure(t, expected, func(t require.TestingT) { require.Nil(t, failure) })
 }

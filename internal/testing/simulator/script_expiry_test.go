@@ -10,8 +10,7 @@ import (
 )
 
 // startWithExpiringValue returns a cluster in which the value of key 1 expires after lifetime.
-func startWithExpiringValue(t *testing.T, lifetime time.Duration) *Simulation {
-	options := buildLocalExchangeOptions(4)
+func startWithExpiringValue(t *testing.T, options Options, lifetime time.Duration) *Simulation {
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
 	put := s.buildPut(1, nil)
@@ -21,9 +20,12 @@ func startWithExpiringValue(t *testing.T, lifetime time.Duration) *Simulation {
 }
 
 func TestO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T) {
-	t.Parallel()
+	runOnBothPaths(t, testO8ValueThatExpiresDuringOutageIsNotRead)
+}
+
+func testO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T, buildOptions optionsBuilder) {
 	for _, isRestarted := range []bool{false, true} {
-		s := startWithExpiringValue(t, 4*time.Second)
+		s := startWithExpiringValue(t, buildOptions(4), 4*time.Second)
 		_, deliverCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
 		require.NoError(t, s.RunFor(12*time.Second))
 		s.model.states[len(s.model.states)-1].keys[1].value = nil // The model has no expiry of its own.
@@ -49,8 +51,11 @@ func TestO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T) {
 }
 
 func TestO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T) {
-	t.Parallel()
-	s := startWithExpiringValue(t, 4*time.Second)
+	runOnBothPaths(t, testO8PrimaryWhoseClockIsBehindBlocksNoRead)
+}
+
+func testO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T, buildOptions optionsBuilder) {
+	s := startWithExpiringValue(t, buildOptions(4), 4*time.Second)
 	for member := range 4 {
 		if member != s.GetPrimary() {
 			s.StepClock(member, 20*time.Second)
@@ -63,9 +68,12 @@ func TestO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T) {
 }
 
 func TestO8SlowDisksBlockNoReadOfExpiringValue(t *testing.T) {
-	t.Parallel()
+	runOnBothPaths(t, testO8SlowDisksBlockNoReadOfExpiringValue)
+}
+
+func testO8SlowDisksBlockNoReadOfExpiringValue(t *testing.T, buildOptions optionsBuilder) {
 	const lifetime = 40 * time.Second
-	s := startWithExpiringValue(t, lifetime)
+	s := startWithExpiringValue(t, buildOptions(4), lifetime)
 	for member := range 4 {
 		s.SetDiskLatency(member, 2500*time.Millisecond)
 	}

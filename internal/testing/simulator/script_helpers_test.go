@@ -27,6 +27,21 @@ func buildLocalExchangeOptions(memberCount int, liars ...int) Options {
 	return options
 }
 
+type optionsBuilder func(memberCount int, liars ...int) Options
+
+// runOnBothPaths runs a script with streams and with independent requests, in parallel with other tests.
+func runOnBothPaths(t *testing.T, script func(t *testing.T, buildOptions optionsBuilder)) {
+	t.Parallel()
+	for _, usesExchange := range []bool{false, true} {
+		t.Logf("uses_exchange=%t", usesExchange)
+		script(t, func(memberCount int, liars ...int) Options {
+			options := buildLocalExchangeOptions(memberCount, liars...)
+			options.UsesExchange = usesExchange
+			return options
+		})
+	}
+}
+
 func startClusterWithOptions(t *testing.T, options Options) *Simulation {
 	t.Helper()
 	s := New(options)
