@@ -12,7 +12,7 @@ The primary's own delay tripled it.
 | **Do not count the small requests that fill a round trip,** by the measure that already sizes the pipeline: 64 KiB per ms | Replaced within 0.7 s, also with syncs of 15 ms. Nothing changes within one site |
 | Void the excuse once a block that is not full has skipped a forwarded request | Not built. Under load a backup forwards only after 160 ms, so it would need a second, earlier kind of forward |
 
-**What remains.** Backups whose workers are saturated still allow the long deadline, and so do full blocks. Both are real loads, but a Byzantine primary can hide in them.
+**What remains.** Backups whose workers are saturated still allow the long deadline, and so do full blocks. Both are real loads, but a Byzantine primary can hide in them: at full size, on replicas whose machines were full, one still stayed for 12 s. `TestSaturatedBackupsReplacePrimaryThatDelaysProposals` is an expected failure.
 
 **The shortest round trip never expired.** After a route had become longer, the difference counted as a queue for as long as the connection lasted. Blocks were spaced for the old route, and a catch-up kept halving its rate.
 It is now the least sample of the last 150 to 300 s, like that of Linux's TCP, and the catch-up uses the same value instead of its own. A shorter period would take the standing queue of an overload for the route, and shorten the deadlines just then.

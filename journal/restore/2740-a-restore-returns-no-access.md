@@ -64,3 +64,5 @@ Step 5 of a company's return still needs a grant to the grantee's operator, as t
 data keys would remove that step, but would widen who can decrypt a backup.
 
 [Entry 2741](2741-successors-of-the-tests-of-withdrawals.md) lists the removed tests.
+
+**A regression that seed 10000000830 found.** A restore now admits a CA by its date. A replica logged a peer's bound CA without that date, so it then took the CA for excluded, and refused that peer for good if it had to rebuild its state before the peer's first rotation. It now logs the date too.

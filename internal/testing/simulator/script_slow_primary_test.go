@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // Under BottleneckLoad the tolerated delay is at least 320 ms, which exceeds a write's deadline across sites.
@@ -45,6 +47,15 @@ func TestV5PrimaryThatDelaysProposalsIsReplacedAtAHighWriteRate(t *testing.T) {
 		writer.measureLatencies(t, 700*time.Millisecond)
 		require.Equal(t, 1, s.GetPrimary(), "disk_latency=%s", diskLatency)
 	}
+}
+
+func TestSaturatedBackupsReplacePrimaryThatDelaysProposals(t *testing.T) {
+	t.Parallel()
+	s, writer := startClusterOnSites(t, 2, 0)
+	s.options.IsSaturated = true
+	delayProposals(s)
+	require.Greater(t, slices.Max(writer.measureLatencies(t, 2*time.Second)), maxExecutionLatency)
+	knownbugtest.ExpectFailure(t, `Should not be zero`, func(t require.TestingT) { require.NotZero(t, s.GetPrimary()) })
 }
 
 // Blocks are spaced by half a round trip. While the longer route counts as a queue, they are more.
