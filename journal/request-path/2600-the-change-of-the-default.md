@@ -76,6 +76,14 @@ Each test of streams has a successor on a gateway's link. The former are skipped
 | `TestR6HintsReachOnly…`, `TestSubscriptionsAreBounded`, `TestWatchReadWaits…`, `TestSlowAuthorization…` | The four of `link_watch_test.go` | |
 | `FuzzClientMessage` | `FuzzRequestContent`, and `responder`'s `FuzzLinkMessage` | |
 
+## Before the default changes
+
+- Known issues 105, 120 and 140 are regressions against streams. For 105, the changelog needs a step: every replica and gateway must reach all members' client addresses.
+- `member rotate` promises 2 s, and its announcement now takes up to 20 s in a large fleet.
+- With the tag, the eclipse test no longer shows that a host rejects q-1 matching stale statements, because its twins' gateway assembles only f.
+- After `TestFleetKeepsItsServiceLevel/killed_gateway` had failed, it was changed to exempt the hosts of known issue 140, and to time each attempt of a put. Undo that with the fix. `TestF1KilledGatewayDelaysNoLaterRequest` has the original assertions, without the overload before it.
+- CI runs no end-to-end test with the tag, and not `make test-upgrade-exchange`.
+
 ## Before streams are deleted
 
 - Most scripts and all regression seeds still use streams. They test consensus, and moving them changes their timing, so each mutant that they detect must be run again.

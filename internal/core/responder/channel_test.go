@@ -307,8 +307,8 @@ func TestR10IssuerCheckNeedsNoSessionAndFollowsRevocation(t *testing.T) {
 	require.NotNil(t, reply.message.Bindings, "R8 violated: the refusal has no binding")
 }
 
-// listBoundKeys verifies the bindings of reply, and returns their signing keys.
-// listBoundKeys verifies the bindings of reply, and takes the channel key as proved if the set retains a binding.
+// listBoundKeys verifies the bindings of reply, and returns their signing keys. It takes the channel key as proved if
+// the set retains a binding.
 func (h *testHost) listBoundKeys(reply *testReply) (keys [][]byte) {
 	var previous *membership.Binding
 	set := reply.message.GetBindings()

@@ -109,7 +109,8 @@ func TestD2AbandonedCallsEndAtTheIssuerAndLeaveTheConnectionOpen(t *testing.T) {
 		require.ErrorIs(t, f.fetchAbsentKey(ctx, credential, blockedVersion), context.Canceled)
 	}
 	// A starved machine can stall a few connections. Each new one takes a signature, and cannot cancel its first call.
-	require.Eventually(t, func() bool { return canceledCount.Load() > abandonedCount*3/4 }, time.Minute, time.Millisecond)
+	hasEndedAll := func() bool { return canceledCount.Load()+signer.count.Load()-1 >= abandonedCount }
+	require.Eventually(t, hasEndedAll, time.Minute, time.Millisecond)
 	require.Less(t, signer.count.Load(), int64(abandonedCount/4))
 }
 
