@@ -15,6 +15,6 @@ The more cores a process has run on, the likelier one of them is absent. Single 
 | Kernel time, s | 13.5, 11.8 | 5.6, 5.7 | 2.7 |
 
 **Change.** No test, limit or seed has changed. `.ci/pin-cores` gives each test binary, with its servers, four cores that no other one has, and makes it wait for them. The tests must pass on two cores anyway.
-They are compiled first, and the steps with many clusters keep their files in memory if there is room. The storage tests also run on the disk. The race detector no longer runs beside the upgrade, Kubernetes, runbook and migration tests.
+They are compiled first, and the steps with many clusters keep their files in memory if there is room. The storage tests also run on the disk. The race detector no longer runs beside the upgrade, Kubernetes, runbook and migration tests, and has four parallel tests instead of eight. The price is fewer interleavings, and a longer run.
 
 **Rejected.** Repeating failed tests would hide real races. Longer timeouts would loosen the tests that assert a bound.

@@ -141,6 +141,11 @@ func (n *network) checkIdle() {
 		n.Fatalf("open_requests=%d retained_bytes=%d flows=%d has_timer=%t, expected an idle gateway",
 			count, g.admission.retainedBytes, len(g.admission.flows), n.turnTime != never)
 	}
+	for _, idle := range g.admission.shares {
+		if *idle != (share{key: idle.key, hostCount: idle.hostCount}) {
+			n.Fatalf("share=%+v, expected nothing but hosts", *idle)
+		}
+	}
 	for member := range g.statistics.LinkedMembers.All() {
 		for class, window := range g.links[member].windows {
 			if window.openCost != 0 {
