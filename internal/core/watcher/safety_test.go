@@ -67,16 +67,18 @@ func TestR6StatusNeedsABindingUnderTheChecksMemberList(t *testing.T) {
 }
 
 func TestR6CheckMovesNoCursorOfAWatchThatItDidNotCover(t *testing.T) {
-	f, _ := startIdleHost(t, 1)
-	f.now = f.now.Add(CheckInterval)
-	f.set.BeginEvent(f.now, f.epoch.MemberList)
-	check := f.set.TakeEffects().Check
-	watch := f.addChangeWatch(buildKey(1))
-	f.holdsRequests = true
-	f.runFor(2 * controlDelay)
-	f.executeBlock(buildKey(1))
-	f.answerCheck(check)
-	require.Equal(t, Cursor{Sequence: 11}, f.set.GetCursor(watch))
+	for _, isInTransit := range []bool{true, false} {
+		f, _ := startIdleHost(t, 1)
+		f.now = f.now.Add(CheckInterval)
+		f.set.BeginEvent(f.now, f.epoch.MemberList)
+		check := f.set.TakeEffects().Check
+		watch := f.addChangeWatch(buildKey(1))
+		f.holdsRequests = isInTransit
+		f.runFor(2 * controlDelay)
+		f.executeBlock(buildKey(1))
+		f.answerCheck(check)
+		require.Equal(t, Cursor{Sequence: 11}, f.set.GetCursor(watch), "is_in_transit=%t", isInTransit)
+	}
 }
 
 func TestR6ByzantineMembersOfDifferentTimesDoNotAddUp(t *testing.T) {
