@@ -18,6 +18,7 @@ The more cores a process has run on, the likelier one of them is absent. Single 
 They are compiled first, and the steps with many clusters keep their files in memory if there is room. The storage tests also run on the disk. The race detector no longer runs beside the upgrade, Kubernetes, runbook and migration tests, and has four parallel tests instead of eight. The price is fewer interleavings, and a longer run.
 
 **Result.** In a whole run, with about a third of the cores withheld, the pinned steps passed but one: under the race detector, twelve of the agent's clusters did not start in time on four cores. The client's and the agent's race tests are therefore not pinned.
-That run took about 45 minutes, so the aim of 25 is missed. Most steps still run one after the other, and most cores are idle during the harness's tests.
+Unpinned, but beside the mutants, the fuzz targets and the independent check at 60% steal, three of the client's tests then exceeded their minute. So no other race test runs beside them.
+That run took 55 minutes, the last 14 beside that repetition, so the aim of 25 is missed. Most steps still run one after the other, and most cores are idle during the harness's tests.
 
 **Rejected.** Repeating failed tests would hide real races. Longer timeouts would loosen the tests that assert a bound.
