@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 )
 
 // listAskedMembers makes one get, and returns the recipients of its requests.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 )
 
 // A stolen channel key completes the TLS handshake, but cannot sign a binding (K3).

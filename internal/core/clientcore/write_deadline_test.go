@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore/replicatest"
+	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 )
 
 func TestW4LifetimeStartsAtFirstAttemptAndOutcomeIsFetchedAfterIt(t *testing.T) {
