@@ -47,6 +47,16 @@ func OpenContext(ctx context.Context, configPath string) (*Session, error) {
 	return session, nil
 }
 
+// OpenSession returns a session on the client's connections, for the identity and the issuer of a client
+// configuration file. It logs in and renews as OpenContext does.
+func (c *Client) OpenSession(ctx context.Context, configPath string) (*Session, error) {
+	file, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, err
+	}
+	return c.openConfiguredSession(ctx, file)
+}
+
 func (c *Client) openConfiguredSession(ctx context.Context, file *config.Client) (*Session, error) {
 	if path := file.GetLoginFile(); path != "" {
 		loginConfig := LoginConfig{

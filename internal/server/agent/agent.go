@@ -69,6 +69,8 @@ type Config struct {
 	Mounts []string
 	// KV1Mounts and DatabaseMounts are like Mounts, for paths of Vault's KV version 1 and database engines.
 	KV1Mounts, DatabaseMounts []string
+	// EngineConfigPath, if not empty, is the client configuration of the identity that reads the engines' material.
+	EngineConfigPath string
 	// PollInterval, unless zero, is after how long polling clients are told to read a secret again.
 	PollInterval time.Duration
 	// AllowsImportedCAS accepts a cas with the low number of a version that was imported after a restore. It is off
@@ -92,6 +94,7 @@ type Agent struct {
 	tokens           *tokenStore
 	workloads        *workloadSet
 	configuredMounts []mount
+	engine           engineIdentity
 	// bytes is the budget that all workloads share.
 	bytes      *fairQueue
 	largeLists *fairQueue
@@ -180,7 +183,10 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 	if a.stopMonitoring, err = a.startMonitoring(); err != nil {
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}
-	if err := a.workloads.loadInitial(ctx, previous); err != nil {
+	if err = a.startEngineSession(ctx, previous != nil); err == nil {
+		err = a.workloads.loadInitial(ctx, previous)
+	}
+	if err != nil {
 		a.stopMonitoring()
 		return nil, errors.Join(err, a.listener.Close(), a.host.Close())
 	}
@@ -200,6 +206,9 @@ func (c *Config) LoadClientConfig() (*config.Client, error) {
 func (c *Config) CheckFiles() error {
 	if err := c.validate(); err != nil {
 		return fmt.Errorf("%w: %w", config.ErrInvalid, err)
+	}
+	if err := c.checkEngineConfig(); err != nil {
+		return err
 	}
 	if c.TokenKeyPath != "" {
 		if err := (&batchTokens{keyPath: c.TokenKeyPath}).loadKeys(); err != nil {
@@ -269,6 +278,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 	goroutines.Go(func() { a.runMemberChecks(checkContext) })
 	goroutines.Go(func() { a.pollRevocations(checkContext) })
 	goroutines.Go(func() { a.logInAsSuccessor(checkContext) })
+	goroutines.Go(func() { a.maintainEngineSession(checkContext) })
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	for {

@@ -76,6 +76,7 @@ func TestAgent(t *testing.T) {
 			"ScanIncludesGrantedScopes":      f.testScanIncludesGrantedScopes,
 			"GrantKeepsLastRotationTime":     f.testGrantKeepsLastRotationTime,
 			"ListAboveGrants":                f.testListAboveGrants,
+			"EngineAuthorization":            f.testEngineAuthorization,
 			"KV1Mount":                       f.testKV1Mount,
 			"AbsentFeaturesAreNamed":         f.testAbsentFeaturesAreNamed,
 			"ReaderCannotPatch":              f.testReaderCannotPatch,
@@ -231,6 +232,7 @@ func (f *fixture) testPausedPrimaries(t *testing.T) {
 func (f *fixture) testNoQuorum(t *testing.T) {
 	agentConfig := f.config
 	agentConfig.Timeout = 500 * time.Millisecond
+	agentConfig.EngineConfigPath = f.config.ClientConfigPath
 	caller := agenttest.StartAgent(t, agentConfig)
 	f.Require(t, 200, "PUT", dataPath+"outage", smallWrite)
 	waitForStatus(t, caller, 200, dataPath+"outage")
@@ -247,6 +249,7 @@ func (f *fixture) testNoQuorum(t *testing.T) {
 	caller.Require(t, 503, "GET", dataPath+"outage", "")
 	caller.Require(t, 503, "PUT", dataPath+"outage", smallWrite)
 	caller.Require(t, 503, "DELETE", dataPath+"outage", "")
+	caller.Require(t, 503, "PUT", "database/material/outage", "")
 	caller.Require(t, 200, "GET", "sys/internal/ui/mounts/org1/default/outage", "")
 
 	// A gateway drops its link to a silent replica after 3 s, and a host without a quorum of channels sends nothing.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/rivenmoor/heptad/client"
 )
@@ -81,19 +80,6 @@ func convertAppRoleError(err error) error {
 }
 
 func convertToSeconds(duration time.Duration) int64 { return int64(duration / time.Second) }
-
-// checkAllTaken refuses the parameters that no handler has taken, because ignoring a restriction would give more access
-// than the caller intended. Clients send null or an empty value for those that they leave at their defaults.
-func (p *parameters) checkAllTaken() error {
-	maps.DeleteFunc(p.fields, func(name string, value jsontext.Value) bool {
-		return p.isBlank(name) || string(value) == "[]"
-	})
-	if names := slices.AppendSeq(p.ignoredNames, maps.Keys(p.fields)); p.err == nil && len(names) > 0 {
-		slices.Sort(names)
-		return newBadRequestError("these parameters are not supported, or must be in the body: %.200q", names)
-	}
-	return p.err
-}
 
 func (c *call) sendAppRoleList(names iter.Seq2[string, error]) error {
 	if err := c.parameters.checkAllTaken(); err != nil {

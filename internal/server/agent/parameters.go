@@ -133,6 +133,19 @@ func (p *parameters) ignoreNames(names ...string) {
 	}
 }
 
+// checkAllTaken refuses the parameters that no handler has taken, because ignoring a restriction would give more access
+// than the caller intended. Clients send null or an empty value for those that they leave at their defaults.
+func (p *parameters) checkAllTaken() error {
+	maps.DeleteFunc(p.fields, func(name string, value jsontext.Value) bool {
+		return p.isBlank(name) || string(value) == "[]"
+	})
+	if names := slices.AppendSeq(p.ignoredNames, maps.Keys(p.fields)); p.err == nil && len(names) > 0 {
+		slices.Sort(names)
+		return newBadRequestError("these parameters are not supported, or must be in the body: %.200q", names)
+	}
+	return p.err
+}
+
 // isBlank reports that the field is present, and null or "".
 func (p *parameters) isBlank(name string) bool {
 	value := p.fields[name]

@@ -229,6 +229,9 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 	}
 	section, name := c.mount.splitPath(path)
 	c.path, c.key = name, c.mount.target+"/"+name
+	if route := engineRoutes[c.mount.engine][section]; route != nil {
+		return route, c.checkEngineRoute()
+	}
 	isValueSection := slices.Contains([]string{"data", "subkeys", staticCredentialsSection, kv1Section}, section)
 	c.readsValue = isValueSection && (method == http.MethodGet || method == http.MethodPatch)
 	isList := method == methodList || method == methodScan

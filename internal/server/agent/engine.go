@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/protocol/operation"
+)
+
+// An engine computes with material that its callers must not obtain. For a mount of NAMESPACE, the caller's own
+// verified read of NAMESPACE/OPERATION/NAME authorizes and audits a call, and the engine's identity reads the material
+// in NAMESPACE-keys. Both reads begin after the request has arrived, so each saved revocation or rotation applies.
+
+// materialNamespaceSuffix turns the namespace of a mount into the namespace of its material.
+const materialNamespaceSuffix = "-keys"
+
+// errNoMaterial is the result of readEngineMaterial for an authorized call whose material has no value.
+var errNoMaterial = newStatusError(http.StatusNotFound, "")
+
+// engineRoutes maps an engine, and the first segment of a path in its mount, to the handlers that use the engine's
+// identity.
+var engineRoutes = map[engine]map[string]methodTable{
+	engineDatabase: {},
+}
+
+// getMaterialKey returns the key that holds the material called name.
+func (m mount) getMaterialKey(name string) string {
+	return m.target + materialNamespaceSuffix + "/" + name
+}
+
+// checkEngineRoute returns an error unless the agent can serve the routes of engineRoutes in c.mount.
+func (c *call) checkEngineRoute() error {
+	if c.agent.config.EngineConfigPath == "" {
+		return newBadRequestError("the agent has no such route without `heptad agent --engine-config`: path=%.200q",
+			c.request.URL.Path)
+	}
+	if _, err := operation.ParseNamespace(c.mount.target + materialNamespaceSuffix); err != nil {
+		return newBadRequestError("this route needs a mount of COMPANY/NAMESPACE: mount=%s target=%s",
+			c.mount.path, c.mount.target)
+	}
+	return nil
+}
+
+// authorizeEngineCall returns nil if the caller may read resource, which is OPERATION/NAME in the mount's namespace.
+// That key need not exist, since the replicas answer "not found" only to an authorized reader.
+func (c *call) authorizeEngineCall(resource string) error {
+	_, err := c.session.Get(c.ctx, c.mount.target+"/"+resource)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// readEngineMaterial authorizes the call for resource, and concurrently reads the material called name. The caller's
+// error takes precedence, so an unauthorized caller does not learn whether the material exists. With errNoMaterial,
+// the result has the version that a compare-and-swap must expect.
+func (c *call) readEngineMaterial(resource, name string) (client.Secret, error) {
+	var secret client.Secret
+	engineErrors := make(chan error, 1)
+	ctx, key := c.ctx, c.mount.getMaterialKey(name)
+	go func() {
+		session, err := c.agent.engine.getSession()
+		if err == nil {
+			secret, err = session.Get(ctx, key)
+		}
+		engineErrors <- err
+	}()
+	if err := c.authorizeEngineCall(resource); err != nil {
+		return client.Secret{}, err
+	}
+	err := <-engineErrors
+	if errors.Is(err, client.ErrNotFound) {
+		return secret, errNoMaterial
+	}
+	return secret, convertEngineError(err)
+}
+
+// convertEngineError turns a refusal of the engine's identity into a 503. A 403 would make the caller log in again.
+func convertEngineError(err error) error {
+	isRefusal := errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrClosed)
+	if isRefusal && !errors.Is(err, client.ErrOutcomeUnknown) {
+		return newStatusError(http.StatusServiceUnavailable,
+			"nothing was changed: the identity of --engine-config has no access: %v", err)
+	}
+	return err
+}
+
+// listEngineCapabilities returns Vault's capabilities on route, for a caller that needs to read key.
+func (c *call) listEngineCapabilities(route methodTable, key string) (capabilities []string, err error) {
+	permissions, err := c.session.GetPermissions(c.ctx, key)
+	if err != nil && !errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrNotFound) {
+		return nil, err
+	}
+	if permissions&client.PermissionRead == 0 {
+		return nil, nil
+	}
+	if route[http.MethodGet] != nil {
+		capabilities = append(capabilities, "read")
+	}
+	if route[http.MethodPut] != nil {
+		capabilities = append(capabilities, "update")
+	}
+	return capabilities, nil
+}
