@@ -1,3 +1,5 @@
+// Package gatewaynet gives channels their sockets: a gateway's connections to hosts and replicas, and what both
+// ends of those need.
 package gatewaynet
 
 import (
@@ -9,11 +11,31 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/channel"
 )
+
+const (
+	// A batch ends once it has fullBatchBytes.
+	fullBatchBytes = 48 << 10
+	maxBatchBytes  = fullBatchBytes + 2*channel.MaxRoutedBodyBytes
+)
+
+// HostOptions are the limits of a host's connection at the gateway.
+var HostOptions = transport.Options{
+	MaxFrameBytes:  maxBatchBytes,
+	MaxQueuedBytes: 32 << 20,
+	MaxBulkBytes:   2 * maxBatchBytes,
+}
 
 // ConnectHost completes a host's handshake with a gateway on tcp. The gateway may queue a new host, that is one
 // without a session, so timeout counts from its last queue notice.
-func ConnectHost(ctx context.Context, tcp net.Conn, config *tls.Config, isNewHost bool, timeout time.Duration) (*transport.Conn, error) {
+func ConnectHost(
+	ctx context.Context,
+	tcp net.Conn,
+	config *tls.Config,
+	isNewHost bool,
+	timeout time.Duration,
+) (*transport.Conn, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer, options := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) }), HostOptions

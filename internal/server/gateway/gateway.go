@@ -21,7 +21,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
-	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -91,7 +90,7 @@ func newRequestPath(files *fileSet, wrappers SinkWrappers) (requestPath, error) 
 	if buildinfo.UsesExchange {
 		return newExchangePath(links, wrappers.WrapItemSink)
 	}
-	return packetPath{gatewaynet.NewGateway(links, wrappers.WrapPacketSink)}, nil
+	return newPacketPath(links, wrappers), nil
 }
 
 func serveFiles(ctx context.Context, files *fileSet, wrappers SinkWrappers) error {

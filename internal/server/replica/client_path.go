@@ -57,7 +57,7 @@ func (r *replica) openClientPath() error {
 	if buildinfo.UsesExchange {
 		return r.openResponder()
 	}
-	r.openFrontend()
+	openFrontend(r)
 	return nil
 }
 

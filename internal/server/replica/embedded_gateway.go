@@ -9,7 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
-	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
@@ -60,11 +59,6 @@ func (g *embeddedGateway) startOnce() error {
 		}
 		return err
 	}
-	gateway := gatewaynet.NewGateway(links, nil)
-	g.workers.Go(func() { gateway.Run(g.ctx) })
-	g.serveFunc = func(conn *transport.Conn, accepted *acceptor.Conn, onClose func()) {
-		defer onClose()
-		gateway.ServeHost(conn, accepted)
-	}
+	startPacketGateway(g, links)
 	return nil
 }

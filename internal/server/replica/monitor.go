@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/storage/diskfile"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -41,7 +40,6 @@ type monitor struct {
 
 	handshakeCount        atomic.Uint64
 	clientConnectionCount atomic.Int64
-	channelCounters       terminator.Counters
 	// diskFullTimeNs is when a write of the WAL, a key or the audit spool last found no space.
 	diskFullTimeNs atomic.Int64
 	instruments

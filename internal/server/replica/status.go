@@ -92,8 +92,9 @@ func (r *replica) listCounters() (counters []*wire.Counter) {
 		values["gateway.false_result"] = statistics.FalseResultCount
 		values["gateway.failed_source"] = statistics.FailedSourceCount
 	}
-	channels := &r.monitor.channelCounters
-	values["channel.attachments"], values["rejected.G3"] = channels.AttachmentCount.Load(), channels.ForgedRecordCount.Load()
+	if !buildinfo.UsesExchange {
+		addChannelCounters(r, values)
+	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if values[name] > 0 {
 			counters = append(counters, &wire.Counter{Name: name, Value: values[name]})

@@ -4,8 +4,6 @@ package channeltest
 
 import (
 	"cmp"
-	"errors"
-	"io"
 	"slices"
 	"sync"
 
@@ -179,27 +177,4 @@ func (c *Conn) Close() {
 
 func (c *Conn) endChannel(cause error) {
 	_ = c.useStream(func() { c.err = cause }) // The first cause stays.
-}
-
-// handleRecord takes a record that has arrived at packet.Address of source.
-func (c *Conn) handleRecord(source channel.Sink, packet channel.Packet, end channel.End) {
-	_ = c.useStream(func() { // A channel that has ended ignores records.
-		arrival, err := c.stream.HandleRecord(packet.Body)
-		switch {
-		case errors.Is(err, channel.ErrForgedRecord):
-			return
-		case err != nil || arrival.Flags&channel.FlagClose != 0:
-			c.err = cmp.Or(err, io.EOF)
-			return
-		case end == channel.HostEnd:
-		case arrival.Flags&channel.FlagProbe != 0:
-			c.stream.SendProbe(source, packet.Address, arrival.Number)
-		case arrival.Flags&channel.FlagAttach != 0:
-			c.sink, c.address = source, packet.Address
-			c.stream.Rewind()
-		}
-		if c.stream.SendFragments(c.sink, c.address); end == channel.ReplicaEnd && c.stream.OwesEcho() {
-			c.stream.SendEmptyRecord(c.sink, c.address, 0)
-		}
-	})
 }

@@ -1,5 +1,5 @@
-// Package gatewaynet gives channels their sockets: a gateway's connections to hosts and replicas, and what both
-// ends of those need.
+//go:build !exchange
+
 package gatewaynet
 
 import (
@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// A batch ends once it has fullBatchBytes.
-	fullBatchBytes = 48 << 10
-	maxBatchBytes  = fullBatchBytes + 2*channel.MaxRoutedBodyBytes
 	// maxDecodedPacketCount bounds the packets that a reader holds. A decoded one has up to 12 times its encoded size.
 	maxDecodedPacketCount = 1024
 
@@ -35,9 +32,6 @@ const (
 	// recentPacketCount packets are the sample of those routes.
 	recentPacketCount = 256
 )
-
-// HostOptions are the limits of a host's connection at the gateway.
-var HostOptions = transport.Options{MaxFrameBytes: maxBatchBytes, MaxQueuedBytes: 32 << 20, MaxBulkBytes: 2 * maxBatchBytes}
 
 // buildLinkOptions returns the limits of the end of a link that receives batches of up to maxFrameBytes.
 func buildLinkOptions(maxFrameBytes int) transport.Options {

@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package replica
 
 import (
@@ -13,6 +15,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/core/watching"
+	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
@@ -33,12 +37,13 @@ const (
 type frontendDriver struct {
 	pathDriver
 	*frontend.Server
-	terminator *terminator.Terminator
+	terminator      *terminator.Terminator
+	channelCounters terminator.Counters
 	// resumed holds the channels whose connections are no longer blocked.
 	resumed *workQueue[*terminator.Channel]
 }
 
-func (r *replica) openFrontend() {
+func openFrontend(r *replica) {
 	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0)-1)) // Consensus always finds a free processor.
 	r.workers, r.watches = newWorkerPool(workerCount), watching.NewTracker(r.node, r.hasPendingHints.signal)
 	d := &frontendDriver{pathDriver: pathDriver{r, r.workers}}
@@ -48,7 +53,7 @@ func (r *replica) openFrontend() {
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: d, ResumptionKey: r.resumptionKey,
 		WorkerCount: workerCount, RunsJobsInline: true, ConnectionLimit: maxChannelCount,
 	}, time.Now())
-	d.terminator, d.resumed = terminator.New(d, &r.monitor.channelCounters), newWorkQueue[*terminator.Channel]()
+	d.terminator, d.resumed = terminator.New(d, &d.channelCounters), newWorkQueue[*terminator.Channel]()
 	r.path, r.counters = d, &d.Counters
 }
 
@@ -193,4 +198,21 @@ func (d *frontendDriver) receivePackets(conn *gatewaynet.PacketConn, company int
 	effects.Now = time.Now()
 	link.Close(effects)
 	effects.Flush(nil)
+}
+
+func startPacketGateway(g *embeddedGateway, links gatewaylink.Config) {
+	gateway := gatewaynet.NewGateway(links, nil)
+	g.workers.Go(func() { gateway.Run(g.ctx) })
+	g.serveFunc = func(conn *transport.Conn, accepted *acceptor.Conn, onClose func()) {
+		defer onClose()
+		gateway.ServeHost(conn, accepted)
+	}
+}
+
+// addChannelCounters adds the terminator's counters to values, if the replica runs one.
+func addChannelCounters(r *replica, values map[string]uint64) {
+	if d, isFrontend := r.path.(*frontendDriver); isFrontend {
+		values["channel.attachments"] = d.channelCounters.AttachmentCount.Load()
+		values["rejected.G3"] = d.channelCounters.ForgedRecordCount.Load()
+	}
 }

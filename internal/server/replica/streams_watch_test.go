@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package replica
 
 import (
@@ -10,20 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// deniedKey is the one key whose changes scriptedNode lets nobody read.
-const deniedKey = "org1/default/denied"
-
-func (n *scriptedNode) answerChanges(query *wire.ChangesQuery) *wire.ReadAnswer {
-	result := &wire.QueryResult{Code: wire.Code_CODE_OK}
-	if query.KeyOrPrefix == deniedKey {
-		if hook := n.beforeDenial.Load(); hook != nil {
-			(*hook)()
-		}
-		result.Code = wire.Code_CODE_DENIED
-	}
-	return &wire.ReadAnswer{EpochDigest: n.serving.Load().Epoch.Digest[:], ExecutedSequence: n.executedSequence.Load(), Result: wire.Encode(result)}
-}
 
 func (c *testClient) sendSubscription(id, session uint32, keyOrPrefix string) {
 	request := &wire.Subscribe{Subscription: id, Session: session, KeyOrPrefix: keyOrPrefix}

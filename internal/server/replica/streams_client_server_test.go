@@ -1,9 +1,10 @@
+//go:build !exchange
+
 package replica
 
 import (
 	"io"
 	"net"
-	"os"
 	"testing"
 	"time"
 
@@ -17,8 +18,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-const testFileLimit = 20_000
 
 func (c *testClient) requireBinding() *membership.Binding {
 	c.t.Helper()
@@ -152,21 +151,6 @@ func TestHeldReadIsAnsweredOrTimesOut(t *testing.T) {
 	client.requireRefusal(2, wire.RefusalReason_REFUSAL_REASON_TIMEOUT)
 }
 
-func (f *fixture) signRequest(number uint64) *operation.Request {
-	body := &wire.RequestBody{SessionId: make([]byte, operation.SessionIDSize), RequestNumber: number, Transaction: []byte{1}}
-	return operation.SignRequest(f.genesis.ClusterID, f.cluster.Companies[1].Operator.Signer, body)
-}
-
-func buildSignedBlock(epoch *membership.Epoch, sequence uint64, requests ...*operation.Request) *node.SignedBlock {
-	results := make([][]byte, len(requests))
-	for index := range results {
-		results[index] = wire.Encode(&wire.Result{Sequence: sequence, Index: uint32(index)})
-	}
-	block := &operation.Block{Requests: requests}
-	block.Sequence = sequence
-	return &node.SignedBlock{Epoch: epoch, Results: operation.NewBlockResults(epoch.Digest, block, results), Signature: []byte("signature")}
-}
-
 func (c *testClient) requireWriteReply(requestID uint64, request *operation.Request) {
 	c.t.Helper()
 	message := c.receiveMessage()
@@ -212,22 +196,6 @@ func TestRefusedWriteCanBeSentAgain(t *testing.T) {
 	client.requireRefusal(2, wire.RefusalReason_REFUSAL_REASON_OVERLOADED)
 	client.sendWrite(3, request.Encoded)
 	waitForEvents[node.RequestReceived](t, f.script, 2)
-}
-
-type frameSource interface {
-	ReadFrame() ([]byte, error)
-	Close()
-}
-
-func requireClosedByReplica(t *testing.T, conn frameSource) {
-	t.Helper()
-	timeout := time.AfterFunc(testTimeout, conn.Close)
-	var err error
-	for err == nil {
-		_, err = conn.ReadFrame()
-	}
-	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
-	require.True(t, timeout.Stop(), "the replica has not closed the connection")
 }
 
 func TestBadInputHarmsNoOtherClient(t *testing.T) {

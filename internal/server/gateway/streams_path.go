@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package gateway
 
 import (
@@ -5,6 +7,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/gateway"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
+	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
@@ -14,6 +17,10 @@ var quorumWaitDescription = prometheus.NewDesc(quorumWaitName, quorumWaitHelp, n
 
 // packetPath is the requestPath that copies the packets of channels.
 type packetPath struct{ *gatewaynet.Gateway }
+
+func newPacketPath(links gatewaylink.Config, wrappers SinkWrappers) requestPath {
+	return packetPath{gatewaynet.NewGateway(links, wrappers.WrapPacketSink)}
+}
 
 func (p packetPath) serveHost(conn *transport.Conn, accepted *acceptor.Conn) {
 	p.ServeHost(conn, accepted)

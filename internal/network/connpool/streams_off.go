@@ -1,0 +1,6 @@
+//go:build exchange
+
+package connpool
+
+// newStreamDriver lets the unreachable branch of NewPool compile without the packages of streams.
+var newStreamDriver func(pool *Pool) driver
