@@ -33,14 +33,8 @@ type Node interface {
 	ReadInBatch(
 		batch *state.ReadBatch, reader *Reader, query *wire.Query, sequence uint64, options state.ReadOptions,
 	) (*wire.ReadAnswer, error)
-}
-
-// prefetcher is the optional part of a Node.
-type prefetcher interface {
 	PrefetchReads(batch *state.ReadBatch, reads []PlannedRead)
 }
-
-var _ prefetcher = (*node.Node)(nil)
 
 // PlannedRead names a read for Evaluator.Prefetch.
 type PlannedRead = state.PlannedRead
@@ -137,8 +131,8 @@ func (e *Evaluator) flushRecords() {
 // Prefetch lets the cache misses of reads overlap, which otherwise take most of a get's time. The caller evaluates them
 // next, and passes at most a few hundred, so that their memory fits the processor's cache. It changes no outcome.
 func (e *Evaluator) Prefetch(reads []PlannedRead) {
-	if source, canPrefetch := e.node.(prefetcher); canPrefetch && len(reads) > 1 {
-		source.PrefetchReads(&e.batch, reads)
+	if len(reads) > 1 {
+		e.node.PrefetchReads(&e.batch, reads)
 	}
 }
 

@@ -242,3 +242,5 @@ func requireClosedByReplica(t *testing.T, conn frameSource) {
 	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 	require.True(t, timeout.Stop(), "the replica has not closed the connection")
 }
+
+func (*scriptedNode) PrefetchReads(*state.ReadBatch, []state.PlannedRead) {}

@@ -41,9 +41,9 @@ const (
 	// Every sharedInterval-th namespace has a grant to each company, and the others to hosts of their owner.
 	sharedInterval = 10
 	zipfExponent   = 0.99
-	// With 100,000 reads a second, these give 4,000 writes a second, in 200 blocks.
-	ReadsPerBlock, putsPerBlock = 500, 20
-	blockInterval               = 5 * time.Millisecond
+	// With 100,000 reads a second, these give 3,000 writes a second in 50 blocks, each of which is prepared for 60 ms.
+	ReadsPerBlock, putsPerBlock = 2000, 60
+	blockInterval               = 20 * time.Millisecond
 	preparedBlockCount          = 3
 )
 
@@ -55,6 +55,8 @@ type Fleet struct {
 	Sessions []*membership.Identity
 	Recorder *auditlog.Recorder
 	value    []byte
+	// preparedRequests has those of each block that follows the head.
+	preparedRequests [][]*operation.Request
 }
 
 // NewFleet applies a replica's runtime settings to the process, and writes the keys unless the directory has them.
@@ -195,19 +197,23 @@ func (f *Fleet) DrawSession(key int) int {
 	return host*SessionsPerHost + f.Random.IntN(SessionsPerHost)
 }
 
-// AdvanceLog executes one block of puts, and leaves preparedBlockCount copies of another as the prepared blocks.
+// AdvanceLog executes the oldest prepared block of puts, and prepares another.
 func (f *Fleet) AdvanceLog() {
 	f.Now = f.Now.Add(blockInterval)
-	var requests []*operation.Request
-	for range 2 * putsPerBlock {
-		key := f.DrawZipfKey()
-		requests = append(requests, f.BuildRequest(f.getOwner(key%GetNamespaceCount()), f.buildRandomPut(key)))
+	for len(f.preparedRequests) <= preparedBlockCount {
+		requests := make([]*operation.Request, putsPerBlock)
+		for index := range requests {
+			key := f.DrawZipfKey()
+			requests[index] = f.BuildRequest(f.getOwner(key%GetNamespaceCount()), f.buildRandomPut(key))
+		}
+		f.preparedRequests = append(f.preparedRequests, requests)
 	}
-	f.executeBlock(f.BuildBlock(requests[:putsPerBlock]...))
-	f.Serving.PreparedWrites = &node.PreparedWrites{}
-	for index := range preparedBlockCount {
-		block := f.BuildBlock(requests[putsPerBlock:]...)
+	f.executeBlock(f.BuildBlock(f.preparedRequests[0]...))
+	f.preparedRequests, f.Serving.PreparedWrites = f.preparedRequests[1:], &node.PreparedWrites{}
+	for index, requests := range f.preparedRequests {
+		block := f.BuildBlock(requests...)
 		block.Digest[0], block.Time = byte(index), f.Now.Add(time.Second).UnixNano()
+		block.Sequence += uint64(index)
 		f.Serving.PreparedWrites.AddBlock(block, f.Serving.Epoch.MemberList, f.Now)
 	}
 	f.Serving.PreparedWrites.AppendWriters(nil, "", 0) // Decoding a block belongs to its writes.
