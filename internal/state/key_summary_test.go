@@ -30,20 +30,28 @@ func requireSameAnswersWithoutSummaries(t *testing.T, f *fixture, reference *Mac
 	for _, query := range queries {
 		expected, err := reference.Read(f.owner.Identity, query, mvcc.Latest)
 		require.NoError(t, err)
+		// This precedes every read of the result, which would fill the digest cache.
+		withoutResult, err := f.machine.ReadDigest(f.owner.Identity, query, mvcc.Latest)
+		require.NoError(t, err)
+		require.Equal(t, expected.ResultDigest, withoutResult.ResultDigest)
 		_, actual := f.readAt(f.owner, query, mvcc.Latest)
 		require.Equal(t, expected, actual)
 	}
 }
 
+func appendOtherSummary(output, _, _ []byte, _ func([]byte) []byte) []byte {
+	return append(output, keySummaryVersion+1, 1, 1)
+}
+
 func TestListAndDigestReadKeyRecordOnlyWithoutUsableSummary(t *testing.T) {
 	const keyCount = 5
 	for name, testCase := range map[string]struct {
-		summarize    mvcc.Summarizer
+		summarize    mvcc.RecordSummarizer
 		expectsReads bool
 	}{
 		"current version": {appendKeySummary, false},
 		"earlier release": {nil, true},
-		"other version":   {func(output, _, _ []byte) []byte { return append(output, keySummaryVersion+1, 1, 1) }, true},
+		"other version":   {appendOtherSummary, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var readCount atomic.Int64
@@ -59,7 +67,7 @@ func TestListAndDigestReadKeyRecordOnlyWithoutUsableSummary(t *testing.T) {
 			f.machine.GetDatabase().Summarize = testCase.summarize
 			queries := []*wire.Query{wrapList(&wire.ListQuery{Prefix: testPrefix})}
 			for index := range keyCount {
-				f.applyOperations(buildPut(fmt.Sprint(testPrefix, index), strings.Repeat("v", 200)))
+				f.applyOperations(buildPut(fmt.Sprint(testPrefix, index), strings.Repeat("v", 200+index%2*maxInlineBytes)))
 				queries = append(queries, buildGet(fmt.Sprint(testPrefix, index), 0))
 			}
 			require.NoError(t, store.Close())
@@ -84,6 +92,31 @@ func TestListAndDigestReadKeyRecordOnlyWithoutUsableSummary(t *testing.T) {
 	}
 }
 
+func TestDigestOfBlobFollowsEveryChangeOfItsKey(t *testing.T) {
+	const key = testPrefix + "large"
+	f := newCheckpointingFixture(t, mvcc.NewMemoryStore())
+	putLarge := func(letter string) *wire.Operation { return buildPut(key, strings.Repeat(letter, 2*maxInlineBytes)) }
+	for index, operations := range [][]*wire.Operation{
+		{putLarge("a")},
+		{wrapUpdate(&wire.UpdateMetadata{Key: key, MaxVersions: new(uint32(5))})},
+		{putLarge("b"), putLarge("c")},
+		{buildDelete(key)},
+		{buildUndelete(key, 3)},
+		{buildPurge(key)},
+		{putLarge("d")},
+		{putLarge("e"), buildPut(key, "small")},
+	} {
+		f.applyOperations(operations...)
+		var err error
+		f.machine, err = Open(f.store, f.Genesis) // Its digest cache is empty.
+		require.NoError(t, err)
+		actual, err := f.machine.ReadDigest(f.owner.Identity, buildGet(key, 0), mvcc.Latest)
+		require.NoError(t, err)
+		_, expected := f.readAt(f.owner, buildGet(key, 0), mvcc.Latest)
+		require.Equal(t, operation.ComputeResultDigest(expected.Result), actual.ResultDigest, "index=%d", index)
+	}
+}
+
 // Stored summaries outlast an upgrade. If this test fails, raise keySummaryVersion.
 func TestKeySummaryIsPinnedToItsVersion(t *testing.T) {
 	record := wire.Encode(&wire.KeyRecord{
@@ -92,7 +125,7 @@ func TestKeySummaryIsPinnedToItsVersion(t *testing.T) {
 		CustomMetadata: []*wire.MetadataEntry{{Name: "name", Value: "value"}},
 	})
 	const expected = "0107ac02889941f1b7f1598413063905bdad55982b3e7ed369c1641c99f327fb579182bc"
-	require.Equal(t, expected, hex.EncodeToString(appendKeySummary(nil, buildKey(tableKey, testPrefix+"a"), record)))
+	require.Equal(t, expected, hex.EncodeToString(appendKeySummary(nil, buildKey(tableKey, testPrefix+"a"), record, nil)))
 	require.Equal(t, 8, (&wire.KeyValue{}).ProtoReflect().Descriptor().Fields().Len())
 }
 
@@ -101,7 +134,7 @@ func FuzzKeySummary(fuzz *testing.F) {
 	fuzz.Add([]byte{keySummaryVersion, 0x80})
 	fuzz.Fuzz(func(t *testing.T, data []byte) {
 		decodeKeySummary(data)
-		encoded := appendKeySummary(nil, []byte{tableKey}, data)
+		encoded := appendKeySummary(nil, []byte{tableKey}, data, nil)
 		_, isValid := decodeKeySummary(encoded)
 		require.Equal(t, len(encoded) > 0, isValid)
 	})

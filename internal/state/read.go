@@ -98,7 +98,8 @@ func (m *Machine) answerInView(
 	answer.Epoch, answer.ExecutedSequence = head.Epoch, head.Sequence
 	get := query.GetGet()
 	isCacheable := get != nil && get.Version == 0
-	if !isCacheable || options.IncludesResult || !evaluator.lookUpDigest(get.Key, &answer.ResultDigest) {
+	evaluator.needsOnlyDigest = isCacheable && !options.IncludesResult
+	if !evaluator.needsOnlyDigest || !evaluator.lookUpDigest(get.Key, &answer.ResultDigest) {
 		result := evaluator.evaluateQuery(query)
 		if !options.IncludesResult {
 			resultBuffer = state.resultBuffer[:]
@@ -132,7 +133,10 @@ func (q *queryEvaluator) encodeResult(query *wire.Query, result *wire.QueryResul
 	}
 	entry, isCached := q.latest.digests.findDigest(get.Key, q.view.Sequence)
 	if !isCached {
-		entry = keyDigest{digest: operation.ComputeResultDigest(answer.Result), changeSequence: result.Value.ChangeSequence}
+		entry = keyDigest{digest: q.blobDigest, changeSequence: result.Value.ChangeSequence}
+		if !q.hasBlobDigest {
+			entry.digest = operation.ComputeResultDigest(answer.Result)
+		}
 		q.latest.digests.addDigest(get.Key, q.view.Sequence, entry)
 	}
 	answer.ResultDigest = entry.digest
@@ -161,6 +165,10 @@ type queryContext struct {
 	lastChange      uint64
 	nextExpiryNs    int64
 	isReaderRevoked bool
+	// needsOnlyDigest is set for a get of the current version without its result. With hasBlobDigest, that result lacks
+	// its ciphertext, and blobDigest is the digest of the whole.
+	needsOnlyDigest, hasBlobDigest bool
+	blobDigest                     wire.Digest
 	// loadedValueBytes counts what a result may not show: the values of a multi-get, and scanned change records.
 	loadedValueBytes int
 	// headRecord is loaded on first use; most queries do not need it.
@@ -350,13 +358,25 @@ func (q *queryEvaluator) readValue(query *wire.GetQuery, value *wire.KeyValue) {
 	case (version != record.Current || !hasValue(version)) && !q.canObtainDataKey(query.Key, version):
 		value.Code = wire.Code_CODE_DENIED
 	case version.HasBlob:
-		key := q.scratch.buildNumberedKey(tableBlob, query.Key, version.Metadata.Version)
-		if value.Ciphertext = q.getScratchBytes(key); value.Ciphertext == nil {
-			q.reportMissingRecord(key)
-		}
+		value.Ciphertext = q.loadBlob(query.Key, record, version)
 	default:
 		value.Ciphertext = version.Ciphertext
 	}
+}
+
+// loadBlob returns the ciphertext of version, or nil if it has set hasBlobDigest instead.
+func (q *queryEvaluator) loadBlob(name string, record *wire.KeyRecord, version *wire.VersionRecord) []byte {
+	key := q.scratch.buildNumberedKey(tableBlob, name, version.Metadata.Version)
+	if q.needsOnlyDigest && version.Metadata.DeletionTimeNs == 0 {
+		if q.blobDigest, q.hasBlobDigest = q.findBlobDigest(key, record); q.hasBlobDigest {
+			return nil
+		}
+	}
+	ciphertext := q.getScratchBytes(key)
+	if ciphertext == nil {
+		q.reportMissingRecord(key)
+	}
+	return ciphertext
 }
 
 // canReadDeleted reports whether query asks for version, which has no value, and the reader could undelete it.

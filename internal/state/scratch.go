@@ -49,6 +49,14 @@ func (s *scratch) allocateBuffer() []byte {
 	return s.buffers[s.bufferCount-1]
 }
 
+// peekBuffer is allocateBuffer for a buffer that is valid only until the next call of either.
+func (s *scratch) peekBuffer() []byte {
+	bufferCount := s.bufferCount
+	buffer := s.allocateBuffer()
+	s.bufferCount = bufferCount
+	return buffer
+}
+
 // allocateVersion returns an empty record with empty metadata.
 func (s *scratch) allocateVersion() *wire.VersionRecord {
 	if s.versionCount == len(s.versions) {

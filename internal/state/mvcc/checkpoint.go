@@ -67,7 +67,10 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 	}
 
 	builder := &checkpointBuilder{pending: p, previous: previous, origins: map[*byte]*Origin{}}
-	commit := Commit{Batches: builder.yieldBatches, IsBehind: builder.isBehind, AddWork: builder.addWork, Summarize: d.summarizeStoreRecord}
+	commit := Commit{
+		Batches: builder.yieldBatches, IsBehind: builder.isBehind, AddWork: builder.addWork,
+		Summarize: d.newSummarizer(p.changes),
+	}
 	if err := d.store.ApplyCommit(commit); err != nil {
 		return nil, fmt.Errorf("write checkpoint %d: %w", p.Sequence, err)
 	}

@@ -31,7 +31,7 @@ type Database struct {
 	// FindMove may be set before the first checkpoint. Its target keys must follow their origins.
 	FindMove MoveFinder
 	// Summarize may be set before the first checkpoint or restore.
-	Summarize Summarizer
+	Summarize RecordSummarizer
 
 	store            Store
 	targetChunkBytes uint64

@@ -147,7 +147,7 @@ func (r *Restore) AddChunk(index int, data []byte) error {
 func (r *Restore) stageChunk(index int, records []Write, sum *latticeSum) error {
 	entry := r.table.chunks[index]
 	content := Range{Start: encodeKey(dataPrefix, entry.start), End: encodeDataEnd(r.table.getEnd(index)), Records: records}
-	content.Summarize = r.database.summarizeStoreRecord
+	content.Summarize = r.database.newSummarizer(nil)
 	if err := r.database.store.StageRange(r.ids[index], content); err != nil {
 		return fmt.Errorf("stage chunk %d: %w", index, err)
 	}

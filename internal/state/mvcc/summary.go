@@ -1,15 +1,28 @@
 package mvcc
 
 // Summarizer appends a few bytes that derive from a record to output, or nothing. A Store may keep them in memory
-// while the value is on disk. They are not part of the digest. It must be safe for concurrent use.
+// while the value is on disk. They are not part of the digest. It must be safe for concurrent use. A Store that moves
+// a value keeps a stored summary that extends the new one, which may have had fewer records to derive from.
 type Summarizer func(output, key, value []byte) []byte
 
-// summarizeStoreRecord is Database.Summarize for a Store key.
-func (d *Database) summarizeStoreRecord(output, storeKey, value []byte) []byte {
-	if d.Summarize == nil || storeKey[0] != dataPrefix {
-		return output
+// RecordSummarizer is a Summarizer that may also derive from other records. findChange returns the value that the same
+// checkpoint writes to a key, or nil. The summary stays when such a record changes, so its reader must detect that.
+type RecordSummarizer func(output, key, value []byte, findChange func(key []byte) []byte) []byte
+
+// newSummarizer returns Database.Summarize for Store keys. changes is nil outside a checkpoint.
+func (d *Database) newSummarizer(changes *overlay) Summarizer {
+	findChange := func(key []byte) (value []byte) {
+		if changes != nil {
+			value, _ = changes.findChange(hashKey(key), key, unlimited)
+		}
+		return value
 	}
-	return d.Summarize(output, storeKey[1:], value)
+	return func(output, storeKey, value []byte) []byte {
+		if d.Summarize == nil || storeKey[0] != dataPrefix {
+			return output
+		}
+		return d.Summarize(output, storeKey[1:], value, findChange)
+	}
 }
 
 // FindSummary returns the summary of the record of key, or nothing if it has none. It reads no file, and may

@@ -84,3 +84,39 @@ func TestRestartsDoNotPostponeErasure(t *testing.T) {
 		require.Empty(t, disktest.FindFilesContaining(t, disk, directory.path, secret))
 	})
 }
+
+func TestMovedValueKeepsItsSummaryUnlessTheNewOneDiffers(t *testing.T) {
+	returnSummary := func(summary string) mvcc.Summarizer {
+		return func(output, _, _ []byte) []byte { return append(output, summary...) }
+	}
+	for name, testCase := range map[string]struct {
+		summarize mvcc.Summarizer
+		expected  string
+	}{
+		"erasure pass":    {nil, "v1-digest"},
+		"shorter summary": {returnSummary("v1"), "v1-digest"},
+		"other version":   {returnSummary("v2"), "v2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, err := openDirectory(t, vfs.NewMem()).openStore()
+			require.NoError(t, err)
+			defer store.Close()
+			live := mvcc.Write{Key: buildModelKey(1), Value: make([]byte, 200)}
+			deleted := mvcc.Write{Key: buildModelKey(2), Value: make([]byte, 200)}
+			require.NoError(t, store.ApplyCommit(mvcc.Commit{
+				Batches:   func(yield func([]mvcc.Write, error) bool) { yield([]mvcc.Write{live, deleted}, nil) },
+				Summarize: returnSummary("v1-digest"),
+			}))
+			require.NoError(t, applyWrites(store, []mvcc.Write{{Key: deleted.Key}}))
+			oldLocation, _ := decodeLocation(store.current.index.Get(live.Key))
+
+			require.NoError(t, store.runWrite(store.values.expireFilesWithDeadBytes))
+			require.NoError(t, store.ApplyCommit(mvcc.Commit{
+				Batches: func(func([]mvcc.Write, error) bool) {}, Summarize: testCase.summarize,
+			}))
+			newLocation, _ := decodeLocation(store.current.index.Get(live.Key))
+			require.NotEqual(t, oldLocation.fileNumber, newLocation.fileNumber)
+			require.Equal(t, testCase.expected, string(store.current.FindSummary(live.Key)))
+		})
+	}
+}

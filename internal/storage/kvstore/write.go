@@ -58,7 +58,7 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 			changeBytes, laterLeaves = builder.GetByteCount(), builder.Finish()
 		}
 		for _, write := range writes {
-			reference, err := update.addWrite(write)
+			reference, err := update.addWrite(write, nil)
 			if err != nil {
 				return err
 			}
@@ -107,7 +107,7 @@ func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int,
 		}
 		if location, isInFile := decodeLocation(reference); isInFile && s.values.isSparse(location.fileNumber) {
 			if value, err = s.values.files[location.fileNumber].readValue(value[:0], location); err == nil {
-				reference, err = relocations.addWrite(mvcc.Write{Key: bytes.Clone(key), Value: value})
+				reference, err = relocations.addWrite(mvcc.Write{Key: bytes.Clone(key), Value: value}, getSummary(reference))
 			} else if errors.Is(err, mvcc.ErrCorrupt) {
 				err = nil // The value stays where it is, until the scrub has it repaired.
 			}
@@ -139,15 +139,20 @@ func newIndexUpdate(values *valueLog, index keyindex.Tree, summarize mvcc.Summar
 	return &indexUpdate{values: values, summarize: summarize, oldIndex: index, index: index, freedBytes: map[uint64]int64{}}
 }
 
-// addWrite retains the key. The reference is empty for a deletion, and valid until applyChanges.
-func (u *indexUpdate) addWrite(write mvcc.Write) (reference []byte, err error) {
+// addWrite retains the key. The reference is empty for a deletion, and valid until applyChanges. storedSummary is
+// that of a value that only moves.
+func (u *indexUpdate) addWrite(write mvcc.Write, storedSummary []byte) (reference []byte, err error) {
 	if offset := len(u.references); write.Value != nil {
 		if location, isStored := u.values.findOrigin(u.oldIndex, write); isStored {
 			u.references, u.movedBytes = location.appendReference(u.references), u.movedBytes+int64(location.length)
 		} else if u.references, err = u.values.appendValue(u.references, write.Value); err != nil {
 			return nil, err
 		}
+		summaryOffset := len(u.references)
 		u.references = appendSummary(u.references, u.summarize, write)
+		if summary := u.references[summaryOffset:]; bytes.HasPrefix(storedSummary, summary) {
+			u.references = append(u.references, storedSummary[len(summary):]...)
+		}
 		reference = u.references[offset:]
 		u.values.addLiveBytes(reference, 1)
 	}

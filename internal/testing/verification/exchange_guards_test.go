@@ -110,6 +110,10 @@ var exchangeGuards = []guard{
 		forceFalse("internal/state/digest_cache.go", "slot.key == changed"),
 	},
 	{
+		"q5_blob_digest_outlives_its_record", "TestDigestOfBlobFollowsEveryChangeOfItsKey", anyAssertion,
+		forceFalse("internal/state/key_summary.go", "summary.changeSequence != record.ChangeSequence"),
+	},
+	{
 		"q5_access_outlives_its_grants", "TestCachedNamespaceMatchesEachStateInAnyOrderOfReads", anyAssertion,
 		forceTrue("internal/state/access_cache.go", "writeSequence < min(entry.nextSequence, r.nextSequence)"),
 	},
