@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node/nodetest"
+	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/service/servicetest"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
@@ -50,7 +51,9 @@ func newFleetLoad(b *testing.B) *fleetLoad {
 	}
 	member.Credentials = member.IssueCredentials()
 	l := &fleetLoad{fleet: fleet, hosts: make([]*testHost, len(fleet.Sessions)/nodetest.SessionsPerHost)}
-	l.fixture = newFixtureFor(b, member, func(config *Config) { config.Driver = fleetDriver{config.Driver, fleet} })
+	l.fixture = newFixtureFor(b, member, func(config *Config) {
+		config.Driver, config.ObserveRequest = fleetDriver{config.Driver, fleet}, func(service.FinishedRequest) {}
+	})
 	for index := range l.hosts {
 		host := l.link.connectStranger()
 		c := host.getChannel()
@@ -90,6 +93,13 @@ func (l *fleetLoad) buildMessage() (message []byte) {
 	return message
 }
 
+// runTurns delivers message, and runs the loop until no row waits for it.
+func (l *fleetLoad) runTurns(message []byte) {
+	for l.runTurn(message); l.loop.queues.hasRows(); {
+		l.loop.EndTurn(l.Now)
+	}
+}
+
 // runRows returns the CPU time of the loop per row. That includes its updates, but not the writes or the audit encoder.
 func (l *fleetLoad) runRows(step string, rowCount int) float64 {
 	var duration time.Duration
@@ -101,9 +111,9 @@ func (l *fleetLoad) runRows(step string, rowCount int) float64 {
 		for range nodetest.ReadsPerBlock / rowsPerTick {
 			message := l.buildMessage()
 			clear(l.otherMemory[:])
-			duration += l.fleet.MeasureStep(step, func() { l.runTurn(message) })
-			l.runUntilIdle()
+			duration += l.fleet.MeasureStep(step, func() { l.runTurns(message) })
 		}
+		l.runUntilIdle()
 	}
 	return float64(duration) / float64(blockCount*nodetest.ReadsPerBlock)
 }
