@@ -19,6 +19,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
 	"github.com/rivenmoor/heptad/internal/testing/channeltest"
+	"github.com/rivenmoor/heptad/internal/testing/racetest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -53,7 +54,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 func startCluster(t testing.TB) *testCluster {
 	c := &testCluster{t: t, issuerAddresses: map[int]string{}, enrollments: map[int]pkitest.Key{}}
 	var cancel context.CancelFunc
-	c.ctx, cancel = context.WithTimeout(context.Background(), testTimeout)
+	c.ctx, cancel = context.WithTimeout(context.Background(), racetest.Slowdown*testTimeout)
 	var listeners []net.Listener
 	var err error
 	c.Cluster, err = replicatest.NewCluster(time.Now, func(index int, member *wire.Member) {

@@ -24,11 +24,12 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
+	"github.com/rivenmoor/heptad/internal/testing/racetest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
-	testTimeout  = 20 * time.Second
+	testTimeout  = racetest.Slowdown * 20 * time.Second
 	pollInterval = 2 * time.Millisecond
 )
 

@@ -9,31 +9,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
+	"github.com/rivenmoor/heptad/internal/testing/racetest"
 )
 
 const (
 	// OperationTimeout bounds everything that is expected to succeed. It is no latency target: it
 	// allows for 14 processes on two busy cores.
 	OperationTimeout = 30 * time.Second
+	// waitTimeout is OperationTimeout, unless the race detector slows the servers.
+	waitTimeout = racetest.Slowdown * OperationTimeout
 	// refusalTimeout is how long a request that must get no answer is left outstanding.
 	refusalTimeout = 2 * time.Second
 	pollInterval   = 20 * time.Millisecond
 )
 
-// NewContext returns a context that ends after OperationTimeout.
+// NewContext returns a context that ends after waitTimeout.
 func NewContext(t testing.TB) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), OperationTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
 
-// WaitUntil polls check on the test's goroutine until it returns nil, for at most OperationTimeout.
+// WaitUntil polls check on the test's goroutine until it returns nil, for at most waitTimeout.
 func WaitUntil(t testing.TB, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(OperationTimeout)
+	deadline := time.Now().Add(waitTimeout)
 	for err := check(); err != nil; err = check() {
 		if time.Now().After(deadline) {
-			require.NoError(t, err, "condition not met within %s", OperationTimeout)
+			require.NoError(t, err, "condition not met within %s", waitTimeout)
 		}
 		time.Sleep(pollInterval)
 	}
