@@ -221,7 +221,7 @@ $(FUZZ_TARGETS): fuzz/%: build-fuzz
 
 # Needs a C compiler. The default packages have goroutines or locks; the slowest come first. Reports go to files, so that
 # a race in a server process that a test kills fails this target too.
-RACE_PACKAGES ?= $(addprefix ./internal/server/,csi/... gateway issuer jwtlogin monitoring reload replica rotator/... vaultdata) \
+RACE_PACKAGES ?= $(addprefix ./internal/server/,agent/... replica csi/... gateway issuer jwtlogin monitoring reload rotator/... vaultdata) \
 	$(addprefix ./internal/,state/mvcc base/... crypto/... network/... storage/... \
 	cli/delivery cli/oidclogin $(addprefix core/,frontend gateway node terminator watching) protocol/membership protocol/operation)
 # Under the detector, these tests miss the deadlines of large requests or short certificates, or compute for minutes.
@@ -232,15 +232,17 @@ RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog Tes
 	TestPurgeOfFullPageWithMostVersionsDoesBoundedWork TestAuthorizationMatchesModel TestMachineMatchesModelAndRestartedFollower
 .PHONY: build-race test-race test-race-state test-race-client mutation-test-short
 build-race:
-	go test -race -exec true $(RACE_PACKAGES) ./internal/state ./client ./internal/server/agent/... >/dev/null
+	go test -race -exec true $(RACE_PACKAGES) ./internal/state ./client >/dev/null
 # The state's tests use one core for minutes and have no time limits, so they can run beside anything.
 test-race-state: RACE_PACKAGES = ./internal/state
-# These take seven minutes under the detector, so .ci/run starts them beside the steps that need few cores.
-test-race-client: RACE_PACKAGES = ./client ./internal/server/agent/...
-# -p and -parallel keep the clusters from starving each other.
+# The client's use about one core for minutes, so .ci/run starts them beside the steps that need few cores.
+test-race-client: RACE_PACKAGES = ./client
+# -p and -parallel keep the clusters from starving each other. Above the threshold, the detector maps its memory for an
+# allocation anew, and the default of 64 KiB makes tests with large values spend most of their time in page faults.
 test-race test-race-state test-race-client:
 	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
-	GORACE="log_path=$$report_directory/race" go test -race -count=1 -timeout 30m -p 6 -parallel 4 $(CLUSTER_TEST_FLAGS) \
+	GORACE="log_path=$$report_directory/race clear_shadow_mmap_threshold=8388608" \
+		go test -race -count=1 -timeout 30m -p 4 -parallel 4 $(CLUSTER_TEST_FLAGS) \
 		-skip "$$(echo $(RACE_SKIPPED_TESTS) | tr ' ' '|')" $(RACE_PACKAGES); test_status=$$?; \
 	! grep -rh '' "$$report_directory" && exit $$test_status
 
