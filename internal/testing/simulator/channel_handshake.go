@@ -3,7 +3,7 @@ package simulator
 import (
 	"errors"
 
-	"github.com/rivenmoor/heptad/internal/core/terminator"
+	"github.com/rivenmoor/heptad/internal/core/responder"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 )
 
@@ -43,7 +43,7 @@ type handshakeEnd struct {
 
 // start takes a nil host at the server's end.
 func (e *handshakeEnd) start(host *client) *handshakeEnd {
-	e.simulation.scheduleAfter(terminator.SessionTimeout, e.Abort)
+	e.simulation.scheduleAfter(responder.HandshakeTimeout, e.Abort)
 	if host != nil {
 		e.run(func() { e.sendFlight(handshakeFlight{kind: clientHello, host: host}) })
 	}

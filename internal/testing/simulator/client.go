@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/host"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
@@ -34,15 +34,13 @@ type client struct {
 	path hostPath
 	// One of these two is set, by Options.UsesExchange.
 	exchange *exchangeHost
-	host     *clientcore.Host
-	keys     []pkitest.Key
-	sessions []*clientcore.Session // By key.
+	streamClient
+	keys []pkitest.Key
 	// side selects which twin of a member the client reaches.
 	side bool
 	// blockedMembers complete a handshake, and then no packet passes.
 	blockedMembers quorum.MemberSet
 
-	router           *clientRouter
 	gatewaySockets   []*socket
 	uplink, downlink shaper
 	isPaused         bool
@@ -58,28 +56,21 @@ type client struct {
 	lastRequest                      []byte
 	// knownVersions holds the version that the client last read of each key.
 	knownVersions [KeyCount]uint64
-	// onHints may be nil.
-	onHints func(clientcore.Hints)
 }
 
 // newClient returns a host with one session per key.
 func (s *Simulation) newClient(name string, keys ...pkitest.Key) *client {
 	keySeed := s.random.drawSecret()
 	added, seed := &client{name: name, keys: keys}, s.random.drawSecret()
-	clusterID, members := s.genesis.ClusterID, s.genesis.Epoch.MemberList
 	hostKey := signature.NewEd25519Signer(ed25519.NewKeyFromSeed(keySeed[:]))
+	config := host.Config{
+		ClusterID: s.genesis.ClusterID, Members: s.genesis.Epoch.MemberList, Seed: seed, HostKey: hostKey,
+	}
 	if s.options.UsesExchange {
-		config := host.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey}
 		added.exchange = s.newExchangeHost(added, config)
 		added.path = added.exchange
 	} else {
-		config := clientcore.Config{ClusterID: clusterID, Members: members, Seed: seed, HostKey: hostKey}
-		added.host = clientcore.NewHost(config)
-		added.path = streamHost{Host: added.host, simulation: s, client: added}
-		for _, key := range keys {
-			added.sessions = append(added.sessions, added.host.NewSession(key.Credential))
-		}
-		s.addRouter(added)
+		s.addStreamHost(added, config)
 	}
 	s.hosts = append(s.hosts, added)
 	return added
@@ -102,7 +93,7 @@ func (s *Simulation) findMachine(host *client, member int) *machine {
 	return target
 }
 
-// flushClient carries out the effects of the preceding calls of sender.host.
+// flushClient carries out the effects of the preceding calls of sender.path.
 func (s *Simulation) flushClient(sender *client) {
 	if sender.isPaused {
 		return
@@ -157,9 +148,9 @@ type Write struct {
 	// Request is the latest attempt, which may be a frame. It is nil until the host has sent one.
 	Request *operation.Request
 
-	// exchange replaces core unless it is nil.
-	exchange       *host.Write
-	core           clientcore.Write
+	// exchange replaces streamWrite unless it is nil.
+	exchange *host.Write
+	streamWrite
 	name           string
 	client         *client
 	transaction    *wire.Transaction
@@ -180,14 +171,14 @@ func (w *Write) getFrame() *writeframe.Write {
 	if w.exchange != nil {
 		return &w.exchange.Write
 	}
-	return &w.core.Write
+	return w.getStreamFrame()
 }
 
 func (w *Write) getError() error {
 	if w.exchange != nil {
 		return w.exchange.Err
 	}
-	return w.core.Err
+	return w.getStreamError()
 }
 
 // startWrite sends a transaction or, if that is nil, a membership command.
@@ -233,14 +224,6 @@ func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, c
 		})
 	}
 	return write
-}
-
-// registerWrites is registerWrite for an encoded wire.ClientMessage.
-func (s *Simulation) registerWrites(sender *client, encoded []byte) {
-	message := &wire.ClientMessage{}
-	if message.UnmarshalVTUnsafe(encoded) == nil {
-		s.registerWrite(sender, message.GetWrite())
-	}
 }
 
 // registerWrite tells the model of each attempt that a host signs. A write's deadline identifies it.
@@ -291,8 +274,8 @@ type Read struct {
 	Result *wire.QueryResult
 
 	// One of these two is the latest attempt.
-	exchange      *host.Read
-	core          *clientcore.Read
+	exchange *host.Read
+	streamRead
 	name          string
 	client        *client
 	query         *wire.Query
@@ -324,7 +307,7 @@ func (s *Simulation) newRead(sender *client, query *wire.Query) *Read {
 	return read
 }
 
-// submitRead takes isExempt as clientcore.Host.StartRead does.
+// submitRead takes isExempt as host.Host.StartRead does.
 func (s *Simulation) submitRead(read *Read, isExempt bool) {
 	read.startTime = s.GetTime()
 	read.client.path.startRead(read, s.random.IntN(len(read.client.keys)), isExempt)
@@ -334,14 +317,14 @@ func (r *Read) getOutcome() (result []byte, lastChange uint64, epoch *membership
 	if r.exchange != nil {
 		return r.exchange.Result, r.exchange.LastChange, r.exchange.Epoch, r.exchange.Err
 	}
-	return r.core.Result, r.core.LastChange, r.core.Epoch, r.core.Err
+	return r.getStreamOutcome()
 }
 
 func (s *Simulation) finishRead(read *Read) {
 	result, lastChange, epoch, err := read.getOutcome()
 	if err != nil {
 		s.tracef("%s fails: %v", read.name, err)
-		if errors.Is(err, clientcore.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {
+		if errors.Is(err, hostapi.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {
 			return
 		}
 		s.checkClientError(read.client, read.name, read.startTime, err)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
 func TestClientErrorIsAcceptedOnlyBesideMoreThanFaultCountSteppedOrByzantineMembers(t *testing.T) {
@@ -35,7 +35,7 @@ func TestClientErrorIsAcceptedOnlyBesideMoreThanFaultCountSteppedOrByzantineMemb
 		if stepClocks(-time.Minute); test.startsLater {
 			startTime = s.GetTime()
 		}
-		s.checkClientError(s.clients[0], "read", startTime, clientcore.ErrNotAdmitted)
+		s.checkClientError(s.clients[0], "read", startTime, hostapi.ErrNotAdmitted)
 		if err := s.RunFor(time.Millisecond); test.isAccepted {
 			require.NoError(t, err, name)
 		} else {

@@ -26,7 +26,8 @@ func (p *process) runOnCPU(task func()) {
 
 func (p *process) runCPUTasks() {
 	for len(p.cpuTasks) > 0 && p.isRunning() {
-		p.cpuCost, p.worker.Now = 0, p.readClock()
+		p.cpuCost = 0
+		p.startStreamTask()
 		if p.cpuTasks[0](); p.cpuCost > 0 {
 			p.scheduleAfter(p.cpuCost, func() {
 				p.finishCPUTask()
@@ -48,7 +49,7 @@ func (p *process) flushAfterTask(unflushed *socket) {
 }
 
 func (p *process) finishCPUTask() {
-	p.worker.Flush(nil)
+	p.finishStreamTask()
 	for _, unflushed := range p.unflushedSockets {
 		unflushed.Flush()
 	}

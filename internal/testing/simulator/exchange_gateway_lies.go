@@ -143,3 +143,10 @@ func reportUnknownChannels(c *exchangeConnection, original item, _ direction) bo
 	c.injectItem(0, buildItem(exchange.KindRequestEnd, &wire.RequestEnd{Number: content.Number}), toHost)
 	return false
 }
+
+type direction int
+
+const (
+	toReplica direction = iota
+	toHost
+)

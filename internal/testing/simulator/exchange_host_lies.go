@@ -48,6 +48,9 @@ func (h *byzantineHost) openLink(target *process) *byzantineLink {
 	handshake.finish = l.finishHandshake
 	dialed.handleMessage = func(message []byte) {
 		for received := range iterateItems(message) {
+			if h.observeItem != nil {
+				h.observeItem(target.member, received)
+			}
 			if part := decodeItem[wire.HandshakePart](received, exchange.KindHandshake); part != nil {
 				handshake.Deliver(part.Data)
 			} else if !target.isByzantine && bytes.Contains(received.payload, []byte(valuePrefix)) {

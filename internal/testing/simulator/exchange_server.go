@@ -174,7 +174,7 @@ func (p *process) handleOutcomes(blocks []*node.SignedBlock, refused []*operatio
 	if p.exchange != nil {
 		p.exchange.core.HandleOutcomes(blocks, refused, p.readClock())
 	} else {
-		p.frontend.HandleOutcomes(blocks, refused, &p.worker.Effects)
+		p.handleStreamOutcomes(blocks, refused)
 	}
 }
 
@@ -182,7 +182,7 @@ func (p *process) handleReadStateChange() {
 	if p.exchange != nil {
 		p.exchange.core.HandleReadStateChange()
 	} else {
-		p.frontend.HandleReadStateChange(p.readClock())
+		p.handleStreamStateChange()
 	}
 }
 
@@ -191,5 +191,5 @@ func (p *process) runHintRound() bool {
 	if p.exchange != nil {
 		return p.exchange.core.RunHintRound(p.readClock())
 	}
-	return p.watches.RunRound(&p.worker.Effects)
+	return p.runStreamHintRound()
 }

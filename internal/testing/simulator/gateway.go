@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/rivenmoor/heptad/internal/core/gateway"
-	"github.com/rivenmoor/heptad/internal/protocol/channel"
 )
 
 // linkIdleTimeout is that of gatewaynet's links.
@@ -22,14 +19,14 @@ type gatewayMachine struct {
 	hasOwnAddress bool
 	// running is nil while a separate gateway is stopped. That of an embedded one ends with its owner.
 	running *gatewayProcess
-	// tamper, or with Options.UsesExchange tamperItem, makes the gateway Byzantine.
-	tamper     tamperFunc
+	// tamperItem, or streamTamper without Options.UsesExchange, makes the gateway Byzantine.
 	tamperItem itemTamperFunc
+	streamTamper
 	// uplink, if not nil, limits the links that are opened from then on.
 	uplink *shaper
 }
 
-// gatewayProcess drives a gateway.Switch, as internal/network/gatewaynet does.
+// gatewayProcess is one run of a gateway.
 type gatewayProcess struct {
 	*gatewayMachine
 	simulation *Simulation
@@ -37,14 +34,11 @@ type gatewayProcess struct {
 	owner *process
 	// One of these two is set, by Options.UsesExchange.
 	exchange *exchangeGateway
-	core     *gateway.Switch
-	links    []*gatewayLink // By member.
-	sockets  []*socket
+	streamGateway
+	links   []*gatewayLink // By member.
+	sockets []*socket
 
 	isPaused bool
-	// tickEndTime is when the last held reply will have been released.
-	tickEndTime time.Duration
-	isTicking   bool
 }
 
 type gatewayLink struct {
@@ -111,7 +105,7 @@ func (s *Simulation) startGateway(target *gatewayMachine, owner *process) {
 		if target.running, g.links = g, make([]*gatewayLink, len(s.companies)); s.options.UsesExchange {
 			g.exchange = newExchangeGateway(g)
 		} else {
-			g.core = gateway.NewSwitch(target.replica.member, func() gateway.Members { return s.ledger.getLatestEpoch() })
+			g.openSwitch()
 		}
 	}
 }
@@ -158,12 +152,6 @@ func (g *gatewayProcess) adoptSocket(end *socket) *packetSocket {
 	return &packetSocket{socket: end}
 }
 
-func (g *gatewayProcess) applyEffects(update func(effects *gateway.Effects)) {
-	effects := gateway.Effects{Now: g.simulation.GetTime()}
-	update(&effects)
-	effects.Flush()
-}
-
 func (g *gatewayProcess) canReach(target *machine) bool {
 	s := g.simulation
 	return target == g.replica || g.hasOwnAddress || (s.isReachable(g.replica, target) && s.isReachable(target, g.replica))
@@ -195,7 +183,7 @@ func (g *gatewayProcess) openLink(target *process) {
 	dialed, accepted := s.newSocketPair(g.owner, target)
 	dialed.isReachable = func() bool { return g.canReach(target.machine) }
 	accepted.isReachable = dialed.isReachable
-	link, effects := g.adoptSocket(dialed), &gateway.Effects{}
+	link := g.adoptSocket(dialed)
 	link.shaper = g.uplink
 	forgetLink := func() {
 		s.tracef("%s loses its link to %s", g.name, target.name)
@@ -212,32 +200,7 @@ func (g *gatewayProcess) openLink(target *process) {
 		g.exchange.adoptLink(link, target.member)
 		return
 	}
-	link.receivePackets(func(packet channel.Packet) error {
-		effects.Now = s.GetTime()
-		if g.core.HandleLinkPacket(target.member, packet, effects); packet.Group != 0 {
-			g.tickEndTime = s.now + 10*gateway.TickInterval
-		}
-		g.scheduleTick()
-		return nil
-	}, effects.Flush)
-	link.handleClose = func() {
-		forgetLink()
-		g.applyEffects(func(effects *gateway.Effects) { g.core.SetLink(target.member, nil, effects) })
-	}
-	target.acceptLink(&packetSocket{socket: accepted}, g.replica.member)
-	g.applyEffects(func(effects *gateway.Effects) { g.core.SetLink(target.member, link, effects) })
-}
-
-func (g *gatewayProcess) scheduleTick() {
-	if s := g.simulation; !g.isTicking && (s.now < g.tickEndTime || g.core.NeedsTick()) {
-		g.isTicking = true
-		s.scheduleAfter(gateway.TickInterval, func() {
-			if g.isTicking = false; g.findProcess() == g {
-				g.applyEffects(g.core.HandleTick)
-				g.scheduleTick()
-			}
-		})
-	}
+	g.adoptStreamLink(link, target, forgetLink)
 }
 
 func (g *gatewayProcess) newHostSockets() (dialed, accepted *socket) {
@@ -245,47 +208,4 @@ func (g *gatewayProcess) newHostSockets() (dialed, accepted *socket) {
 	dialed.isReachable = func() bool { return true }
 	accepted.isReachable = dialed.isReachable
 	return dialed, g.adoptSocket(accepted).socket
-}
-
-// acceptHost returns the host's end of a new connection.
-func (g *gatewayProcess) acceptHost(sender *client) *packetSocket {
-	s := g.simulation
-	dialed, accepted := g.newHostSockets()
-	c := &hostConnection{packetSocket: &packetSocket{socket: accepted}, gateway: g}
-	c.shaper = &sender.downlink
-	g.applyEffects(func(effects *gateway.Effects) {
-		c.core = g.core.AddHost(c, func() { c.isAuthenticated = true }, effects)
-	})
-	c.receivePackets(func(packet channel.Packet) error {
-		c.interceptPacket(packet, toReplica)
-		return nil
-	}, c.effects.Flush)
-	c.handleClose = func() { g.applyEffects(c.core.Close) }
-	s.scheduleAfter(authenticationTimeout, func() {
-		if !c.isAuthenticated && !g.isFrozen() {
-			c.Close()
-		}
-	})
-	return &packetSocket{socket: dialed, shaper: &sender.uplink}
-}
-
-// hostConnection is a gateway's end of a host's connection.
-type hostConnection struct {
-	*packetSocket
-	gateway         *gatewayProcess
-	core            *gateway.Host
-	effects         gateway.Effects
-	isAuthenticated bool
-}
-
-func (c *hostConnection) QueuePacket(packet channel.Packet) { c.interceptPacket(packet, toHost) }
-
-func (c *hostConnection) forwardPacket(packet channel.Packet, to direction) {
-	if c.effects.Now = c.simulation.GetTime(); to == toHost {
-		c.packetSocket.QueuePacket(packet)
-	} else if !c.isClosed && c.core.HandlePacket(packet, &c.effects) != nil {
-		c.Close()
-	} else {
-		c.gateway.scheduleTick()
-	}
 }

@@ -1,10 +1,6 @@
 package simulator
 
-import (
-	"time"
-
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
-)
+import "time"
 
 // GatewayOptions describes the gateways (G1). With the zero value, hosts use the replicas' embedded ones, which are correct.
 type GatewayOptions struct {
@@ -58,10 +54,7 @@ func (s *Simulation) injectGatewayFault(target *gatewayMachine) {
 			target.tamperItem = lie.build(s)
 			return
 		}
-		lie := drawElement(s.faultRandom, gatewayLies...)
-		victims := drawElement(s.faultRandom, ^quorum.MemberSet(0), quorum.MemberSet(s.faultRandom.Uint64()))
-		s.tracef("FAULT %s target=%s victims=%b", lie.name, target.name, victims&(1<<len(s.companies)-1))
-		target.tamper = restrictToMembers(victims, lie.build(s))
+		s.injectPacketLie(target)
 		return
 	}
 	if !isSeparate || target.running == nil || target.running.isPaused {

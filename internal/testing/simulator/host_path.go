@@ -1,14 +1,12 @@
 package simulator
 
 import (
+	"errors"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/clientcore"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
-	"github.com/rivenmoor/heptad/internal/core/router"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // hostPath is a host on one of the two request paths. A session is the index of its key.
@@ -19,6 +17,7 @@ type hostPath interface {
 	// startProbe has the host compare the answers of all members. Only checkMemberCounters looks at the outcome.
 	startProbe()
 	takeEffects() hostEffects
+	GetMembers() *membership.MemberList
 	GetStatistics() hostapi.Statistics
 	GetMemberCounters() []hostapi.MemberCounters
 }
@@ -34,49 +33,6 @@ type callbackOwner func()
 
 // IsAbandoned implements hostapi.Owner.
 func (callbackOwner) IsAbandoned() bool { return false }
-
-// streamHost implements hostPath with clientcore and router.
-type streamHost struct {
-	*clientcore.Host
-	simulation *Simulation
-	client     *client
-}
-
-func (h streamHost) startRead(read *Read, session int, isExempt bool) {
-	read.core = &clientcore.Read{Operation: clientcore.Operation{Owner: read}, Message: wire.Read{Query: read.query}}
-	h.StartRead(h.simulation.GetTime(), h.client.sessions[session], read.core, isExempt)
-}
-
-func (h streamHost) startWrite(write *Write, session int) {
-	write.core.Owner = write
-	h.StartWrite(h.simulation.GetTime(), h.client.sessions[session], &write.core)
-}
-
-func (h streamHost) cancelWrite(write *Write) { h.Cancel(&write.core.Operation) }
-
-func (h streamHost) startProbe() {
-	started := &clientcore.Probe{}
-	started.Owner = callbackOwner(func() {})
-	h.StartProbe(h.simulation.GetTime(), h.client.sessions[0], started)
-}
-
-func (h streamHost) takeEffects() (taken hostEffects) {
-	var effects router.Effects
-	h.client.router.TakeEffects(h.simulation.GetTime(), &effects)
-	for _, unflushed := range effects.UnflushedGateways {
-		unflushed.Flush()
-	}
-	for _, hints := range effects.Hints {
-		if h.client.onHints != nil {
-			h.client.onHints(hints)
-		}
-	}
-	for _, completed := range effects.Completed {
-		taken.completed = append(taken.completed, completed.Owner)
-	}
-	taken.adoptedMembers, taken.deadline = effects.AdoptedMembers, effects.Deadline
-	return taken
-}
 
 // dialGateway calls either connect or end, after the time of a TCP and TLS handshake.
 func (s *Simulation) dialGateway(
@@ -123,4 +79,21 @@ func (s *Simulation) startHostHandshake(
 		s.flushClient(sender)
 	}
 	return end.start(sender)
+}
+
+// authenticationTimeout bounds the dial of a gateway, and the life of a connection without a session.
+const authenticationTimeout = 10 * time.Second
+
+var errDialTimeout = errors.New("the gateway does not answer")
+
+// pauseClient freezes a host that uses gateways. Its timer fires before it reads what has arrived meanwhile.
+func (s *Simulation) pauseClient(sender *client) (resume func()) {
+	sender.isPaused = true
+	return func() {
+		sender.isPaused = false
+		s.flushClient(sender)
+		for _, index := range s.random.Perm(len(sender.gatewaySockets)) {
+			sender.gatewaySockets[index].readMessages()
+		}
+	}
 }

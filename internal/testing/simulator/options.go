@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 )
@@ -21,7 +22,7 @@ type Options struct {
 	SpareCount int
 	// HasSeparateStreams gives each component its own random stream. Regression seeds and scripts rely on a shared one.
 	HasSeparateStreams bool
-	// UsesExchange selects the request path of docs/internals/request-path.md.
+	// UsesExchange selects the request path of docs/internals/request-path.md. The build tag exchange requires it.
 	UsesExchange bool
 	// Trace, if not nil, receives one line per event.
 	Trace io.Writer
@@ -85,6 +86,7 @@ func DefaultOptions(memberCount int) Options {
 	limits.RetainedLogBytes, limits.SegmentBytes = 16<<10, 8<<10
 	return Options{
 		MemberCount:              memberCount,
+		UsesExchange:             buildinfo.UsesExchange,
 		RotationInterval:         15 * time.Minute,
 		MaxClockSkew:             2 * time.Second,
 		CheckpointIntervalBlocks: 16,

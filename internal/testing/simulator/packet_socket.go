@@ -16,10 +16,6 @@ type packetSocket struct {
 	batch  [][]byte
 }
 
-func (k *packetSocket) QueuePacket(packet channel.Packet) {
-	k.batch = append(k.batch, packet.Append(nil))
-}
-
 func (k *packetSocket) Flush() {
 	switch {
 	case len(k.batch) == 0:
@@ -35,19 +31,6 @@ func (k *packetSocket) sendBatch(encoded []byte) {
 	if !k.isClosed {
 		k.queued = append(k.queued, encoded)
 		k.socket.Flush()
-	}
-}
-
-// receivePackets calls handle for each packet, and finishBatch after the last of a batch. An error closes the socket.
-func (k *packetSocket) receivePackets(handle func(packet channel.Packet) error, finishBatch func()) {
-	k.handleMessage = func(batch []byte) {
-		defer finishBatch()
-		for len(batch) > 0 && !k.isClosed {
-			packet, rest, err := channel.CutPacket(batch)
-			if batch = rest; err != nil || handle(packet) != nil {
-				k.Close()
-			}
-		}
 	}
 }
 

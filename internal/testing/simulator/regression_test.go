@@ -113,6 +113,10 @@ func TestViewChangeFetchesFullWindowOnSlowNetwork(t *testing.T) {
 	options.NetworkLatency, options.DiskLatency = 25*time.Millisecond, 100*time.Microsecond
 	s := New(options)
 	requireSavedPut(t, s, 0)
+	for options.UsesExchange && len(s.clients) < 70 { // New hosts would send too few writes before the view's timeout.
+		s.addClient()
+		s.startRead(s.clients[len(s.clients)-1], buildGet(0))
+	}
 	require.NoError(t, s.RunFor(time.Second))
 	var highestCommitSequence uint64
 	s.AddFilter(func(packet Packet) bool {

@@ -88,6 +88,9 @@ func TestLostAndOldDisksRecoverBySnapshot(t *testing.T) {
 	rollBack()
 	s.Wipe(6)
 	require.NoError(t, s.Converge())
+	// A replica serves one sync before it reports the end of its recovery.
+	hasFinished := func() bool { return len(s.GetNotices(node.NoticeRecoveryFinished)) >= 2 }
+	require.NoError(t, s.RunUntil(20*time.Millisecond, hasFinished))
 	for _, kind := range []node.NoticeKind{node.NoticeRecoveryStarted, node.NoticeSnapshotInstalled, node.NoticeRecoveryFinished} {
 		require.Len(t, s.GetNotices(kind), 2, kind)
 	}

@@ -10,23 +10,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// callMember returns the reply of member 0 to a Byzantine host's message.
-func callMember(t *testing.T, h *byzantineHost, message *wire.ClientMessage, violation string) (reply *wire.ReplicaMessage) {
-	t.Helper()
-	h.handleReply = func(received *wire.ReplicaMessage) {
-		if received.RequestId == message.RequestId {
-			reply = received
-		}
-	}
-	h.sendMessage(0, message)
-	require.NoError(t, h.simulation.RunUntil(stepTimeout, func() bool { return reply != nil }), violation)
-	return reply
-}
-
-func wrapWrite(request *operation.Request) *wire.ClientMessage {
-	return &wire.ClientMessage{RequestId: 1, Body: &wire.ClientMessage_Write{Write: request.Encoded}}
-}
-
 func requireRevokedSession(t *testing.T, h *byzantineHost) {
 	t.Helper()
 	h.revokeSession()
@@ -34,30 +17,12 @@ func requireRevokedSession(t *testing.T, h *byzantineHost) {
 	waitUntil(t, h.simulation, func() bool { return h.simulation.GetStatus(0).ExecutedSequence >= h.revocation.Result.Sequence })
 }
 
-func TestR5RevokedReaderCannotReuseFloorOfEarlierFrame(t *testing.T) {
-	t.Parallel()
-	s := startCluster(t, 4)
-	h := s.newByzantineHost(s.companies[byzantineCompany])
-	first := h.buildReadFrame(0, revokedSession)
-	require.NotNil(t, callMember(t, h, first, "").GetReadReply())
-	requireRevokedSession(t, h)
-
-	other := h.buildReadFrame(1, revokedSession)
-	other.GetRead().Number = first.GetRead().Number
-	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, callMember(t, h, other, "").GetRefusal().GetReason(), "R5 violated: other reads got the floor of an earlier frame")
-
-	for range wire.MaxFrameUseCount - 1 {
-		require.NotNil(t, callMember(t, h, first, "").GetReadReply())
-	}
-	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, callMember(t, h, first, "").GetRefusal().GetReason(), "R5 violated: a frame has no limit of uses")
-}
-
 func TestR1SessionNeedsPrivateKeyOfItsCertificate(t *testing.T) {
 	t.Parallel()
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
-	answer := callMember(t, h, h.buildReadFrame(0, foreignSession), "").GetReadReply().GetAnswers()[0]
-	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED, answer.GetStatement(0).GetRefusal(), "R1 violated: a foreign session read")
+	reason := fetchReadRefusals(t, h, 0, foreignSession)[0]
+	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_SESSION_LAPSED, reason, "R1 violated: a foreign session read")
 }
 
 func TestW1FrameNeedsDelegationOfEachSigner(t *testing.T) {
@@ -65,8 +30,8 @@ func TestW1FrameNeedsDelegationOfEachSigner(t *testing.T) {
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[0])
 	const violation = "W1 violated: a write without its signer's delegation"
-	reply := callMember(t, h, wrapWrite(h.signWriteFrame(ownSession, foreignSession)), violation)
-	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, reply.GetRefusal().GetReason(), violation)
+	refusal := fetchWriteRefusal(t, h, h.signWriteFrame(ownSession, foreignSession), violation)
+	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, refusal.GetReason(), violation)
 }
 
 // The delegations in a committed frame are public.
@@ -86,8 +51,8 @@ func TestW1FrameNeedsSignatureOfItsHost(t *testing.T) {
 	stolen.Writes[1] = wire.Encode(body)
 
 	const violation = "W1 violated: a frame without its host's signature"
-	reply := callMember(t, h, wrapWrite(&operation.Request{Encoded: wire.Encode(stolen)}), violation)
-	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, reply.GetRefusal().GetReason(), violation)
+	refusal := fetchWriteRefusal(t, h, &operation.Request{Encoded: wire.Encode(stolen)}, violation)
+	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, refusal.GetReason(), violation)
 }
 
 func TestW1EachWriteOfFrameIsAdmitted(t *testing.T) {
@@ -96,7 +61,7 @@ func TestW1EachWriteOfFrameIsAdmitted(t *testing.T) {
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	requireRevokedSession(t, h)
 	request := h.signWriteFrame(ownSession, revokedSession)
-	refusal := callMember(t, h, wrapWrite(request), "").GetRefusal()
+	refusal := fetchWriteRefusal(t, h, request, "")
 	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_NOT_ADMITTED, refusal.GetReason(), "W1 violated: a revoked signer's write was queued")
 	require.EqualValues(t, 1, refusal.WriteIndex)
 
@@ -113,6 +78,7 @@ func TestW1FrameHoldsWritesOfOneCompany(t *testing.T) {
 	s := startCluster(t, 4)
 	h := s.newByzantineHost(s.companies[byzantineCompany])
 	h.keys[revokedSession] = s.newByzantineHost(s.companies[2]).keys[ownSession]
-	reply := callMember(t, h, wrapWrite(h.signWriteFrame(ownSession, revokedSession)), "")
-	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, reply.GetRefusal().GetReason(), "V5 violated: one company was charged for another's write")
+	refusal := fetchWriteRefusal(t, h, h.signWriteFrame(ownSession, revokedSession), "")
+	require.Equal(t, wire.RefusalReason_REFUSAL_REASON_INVALID, refusal.GetReason(),
+		"V5 violated: one company was charged for another's write")
 }

@@ -14,27 +14,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// sendToBackups returns once every member but 0 has handled message.
-func sendToBackups(t *testing.T, h *byzantineHost, message *wire.ClientMessage) {
-	t.Helper()
-	pendingCount := 0
-	h.handleReply = func(reply *wire.ReplicaMessage) {
-		if reply.GetPong() {
-			pendingCount--
-		}
-	}
-	for backup := 1; backup < len(h.sockets); backup++ {
-		h.sendMessage(backup, message)
-		h.sendMessage(backup, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}})
-		pendingCount++
-	}
-	waitUntil(t, h.simulation, func() bool { return pendingCount == 0 })
-}
-
-func wrapCloseSession(session uint32) *wire.ClientMessage {
-	return &wire.ClientMessage{Body: &wire.ClientMessage_CloseSession{CloseSession: session}}
-}
-
 // editUnsignedWrite returns a request of ownSession with an invalid signature, after edit has changed its body.
 func editUnsignedWrite(h *byzantineHost, edit func(body *wire.RequestBody)) *operation.Request {
 	body := h.buildUnsignedWrite(ownSession).Body
@@ -74,11 +53,11 @@ func TestW6ChannelAuthenticatesOnlyTransactionOfAdmittedOpenSession(t *testing.T
 			return editUnsignedWrite(h, func(body *wire.RequestBody) { body.SignerKey, body.SignerChain = saved.Request.Body.SignerKey, nil })
 		},
 		"closed session": func(t *testing.T, h *byzantineHost) *operation.Request {
-			sendToBackups(t, h, wrapCloseSession(ownSession))
+			closeSessionAtBackups(t, h, ownSession)
 			return h.buildUnsignedWrite(ownSession)
 		},
 		"revoked session": func(t *testing.T, h *byzantineHost) *operation.Request {
-			sendToBackups(t, h, h.buildReadFrame(0, revokedSession))
+			readAtBackups(t, h, revokedSession)
 			requireRevokedSession(t, h)
 			require.NoError(t, h.simulation.RunFor(20*time.Millisecond))
 			return h.buildUnsignedWrite(revokedSession)
@@ -86,7 +65,7 @@ func TestW6ChannelAuthenticatesOnlyTransactionOfAdmittedOpenSession(t *testing.T
 		"expired session": func(t *testing.T, h *byzantineHost) *operation.Request {
 			s := h.simulation
 			h.keys[ownSession] = s.companies[byzantineCompany].IssueFor(pki.RoleWorkload, "expiring", s.GetTime(), 2*time.Second)
-			sendToBackups(t, h, h.buildReadFrame(0, ownSession))
+			readAtBackups(t, h, ownSession)
 			require.NoError(t, s.RunFor(3*time.Second))
 			requireSavedPut(t, s, 0) // No empty block is then in flight.
 			return h.buildUnsignedWrite(ownSession)
@@ -96,7 +75,7 @@ func TestW6ChannelAuthenticatesOnlyTransactionOfAdmittedOpenSession(t *testing.T
 			s := startCluster(t, 4, 0)
 			h := s.newByzantineHost(s.companies[byzantineCompany])
 			request := buildRequest(t, h)
-			sendToBackups(t, h, wrapWrite(request))
+			sendWrite(t, h, request, 1, 2, 3)
 			requireRejectedBlock(t, s, proposeAsLiar(s, request))
 		})
 	}
@@ -112,15 +91,12 @@ func TestW6HostKeyEndsWithTheCertificateThatEndorsedIt(t *testing.T) {
 	h.keys[foreignSession] = owner.Certify(pki.RoleWorkload, "victim", first.PrivateKey, s.GetTime(), time.Hour)
 	stolenProof := channel.Exporter{}.SignSession(s.genesis.ClusterID, foreignSession, first.Credential, h.hostKey)
 	h.keys[foreignSession].Signer = replayingSigner{Signer: h.hostKey, signature: stolenProof.Signature}
-	var answers []*wire.FrameAnswer
-	h.handleReply = func(reply *wire.ReplicaMessage) { answers = append(answers, reply.GetReadReply().GetAnswers()...) }
-	h.sendMessage(1, h.buildReadFrame(0, ownSession, foreignSession))
-	waitUntil(t, s, func() bool { return len(answers) > 0 })
-	require.Zero(t, answers[0].GetStatement(0).GetRefusal())
-	require.NotZero(t, answers[0].GetStatement(1).GetRefusal(), "R1 violated")
+	reasons := fetchReadRefusals(t, h, 1, ownSession, foreignSession)
+	require.Zero(t, reasons[0])
+	require.NotZero(t, reasons[1], "R1 violated")
 
 	request := h.buildUnsignedWrite(foreignSession)
-	sendToBackups(t, h, wrapWrite(request))
+	sendWrite(t, h, request, 1, 2, 3)
 	requireRejectedBlock(t, s, proposeAsLiar(s, request))
 }
 
@@ -167,16 +143,14 @@ func TestW6CopyWithInvalidSignatureDoesNotBlockValidRequest(t *testing.T) {
 	invalid := h.buildUnsignedWrite(ownSession)
 	valid := operation.SignRequest(s.genesis.ClusterID, h.keys[ownSession].Signer, invalid.Body)
 	h.addToModel(valid.Digest, ownSession)
-	sendToBackups(t, h, wrapWrite(invalid))
-	sendToBackups(t, h, wrapWrite(valid))
+	sendWrite(t, h, invalid, 1, 2, 3)
+	sendWrite(t, h, valid, 1, 2, 3)
 	replyCount := 0
-	h.handleReply = func(reply *wire.ReplicaMessage) {
-		if reply.GetWriteReply() != nil {
-			_, err := operation.VerifyRangeProof(valid, reply.GetWriteReply().Proof)
-			require.NoError(t, err)
-			replyCount++
-		}
-	}
+	observeProofs(t, h, func(proof *wire.RangeProof) {
+		_, err := operation.VerifyRangeProof(valid, proof)
+		require.NoError(t, err)
+		replyCount++
+	})
 	require.NoError(t, s.RunFor(2*time.Second))
 	require.Equal(t, 3, replyCount, "W6 violated")
 	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected), "W6 violated")
@@ -194,7 +168,7 @@ func TestW6FloodOfInvalidSignaturesAcrossEpochsRaisesNoSuspicion(t *testing.T) {
 		if index%10 == 0 {
 			s.Put(0)
 		}
-		sendToBackups(t, h, wrapWrite(h.buildUnsignedWrite(ownSession)))
+		sendWrite(t, h, h.buildUnsignedWrite(ownSession), 1, 2, 3)
 	}
 	requireSavedPut(t, s, 0)
 	require.Greater(t, len(s.GetEpochs()), 4)

@@ -16,18 +16,8 @@ import (
 func sendUnsignedWrite(t *testing.T, s *Simulation, session int, receivers ...int) *operation.Request {
 	t.Helper()
 	h := s.newByzantineHost(s.companies[byzantineCompany])
-	replyCount := 0
-	h.handleReply = func(message *wire.ReplicaMessage) {
-		if message.GetPong() {
-			replyCount++
-		}
-	}
 	request := h.buildUnsignedWrite(session)
-	for _, member := range receivers {
-		h.sendMessage(member, wrapWrite(request))
-		h.sendMessage(member, &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}})
-	}
-	waitUntil(t, s, func() bool { return replyCount == len(receivers) })
+	sendWrite(t, h, request, receivers...)
 	return request
 }
 

@@ -28,7 +28,7 @@ func TestHandshakesReturnToARestartedGateway(t *testing.T) {
 	t.Parallel()
 	s := startLinkedCluster(t, buildGatewayOptions())
 	s.clients[0].hasOnlySeparateGateways = true
-	s.gateways[1].tamper = dropPackets
+	dropAtGateways(s.gateways[1])
 	read := s.Get(0)
 	require.NoError(t, s.RunFor(10*time.Millisecond))
 	s.killGateway(s.gateways[0])

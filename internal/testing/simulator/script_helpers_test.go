@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -29,10 +30,10 @@ func buildLocalExchangeOptions(memberCount int, liars ...int) Options {
 
 type optionsBuilder func(memberCount int, liars ...int) Options
 
-// runOnBothPaths runs a script with streams and with independent requests, in parallel with other tests.
+// runOnBothPaths runs a script on each request path that the build has, in parallel with other tests.
 func runOnBothPaths(t *testing.T, script func(t *testing.T, buildOptions optionsBuilder)) {
 	t.Parallel()
-	for _, usesExchange := range []bool{false, true} {
+	for _, usesExchange := range slices.Compact([]bool{buildinfo.UsesExchange, true}) {
 		t.Logf("uses_exchange=%t", usesExchange)
 		script(t, func(memberCount int, liars ...int) Options {
 			options := buildLocalExchangeOptions(memberCount, liars...)
@@ -129,4 +130,16 @@ func isMessageKind(packet Packet, kinds ...string) bool {
 // getAppendedRecords returns the WAL of a member, including the records that are not synced.
 func getAppendedRecords(s *Simulation, member int) []*wire.Record {
 	return s.companies[member].machine.disk.records
+}
+
+// byzantineMember is the faulty member of a cluster of four.
+const byzantineMember = 3
+
+// putEverywhere returns once every member has executed a new version of key.
+func putEverywhere(t *testing.T, s *Simulation, key int) {
+	t.Helper()
+	sequence := requireSavedPut(t, s, key).Result.Sequence
+	waitUntil(t, s, func() bool {
+		return !slices.ContainsFunc(s.machines, func(target *machine) bool { return !s.isServing(target, sequence) })
+	})
 }

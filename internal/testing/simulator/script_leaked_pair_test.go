@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -25,9 +26,23 @@ func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
 	t.Parallel()
 	const member = 3
 	s := startCluster(t, 4)
+	var earlierCommands [][]byte
+	stopRecording := s.AddFilter(func(packet Packet) bool {
+		if command := packet.Message.GetOwnRequest(); len(command) > 0 {
+			earlierCommands = append(earlierCommands, command)
+		}
+		return true
+	})
 	allowInstallation := blockInstallation(s, member)
 	revokeBothKeys(t, s, member)
 	require.NoError(t, s.RunFor(500*time.Millisecond))
+	stopRecording()
+	// These stay lost. TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce has one that arrives.
+	dropMessages(s, func(packet Packet) bool {
+		return slices.ContainsFunc(earlierCommands, func(command []byte) bool {
+			return bytes.Contains(wire.Encode(packet.Message), command)
+		})
+	})
 	isLeaked := copyDiskKeys(s, member)
 	waitForCode(t, s, s.RevokeInterimKeys(0, member), wire.Code_CODE_OK)
 	require.NoError(t, s.RunFor(100*time.Millisecond))

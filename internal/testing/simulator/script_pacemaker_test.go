@@ -33,6 +33,7 @@ func TestV1SkippedViewsDoNotIncreaseTimeout(t *testing.T) {
 	s := startClusterWithOptions(t, buildLocalOptions())
 	s.Pause(1)
 	s.Pause(2)
+	require.NoError(t, s.RunFor(20*time.Millisecond)) // Both are silent for a timeout by the end of view 0.
 	dropMessages(s, func(packet Packet) bool {
 		return (packet.From == 0 && isMessageKind(packet, "proposal", "prepare")) || isMessageKind(packet, "new_view")
 	})

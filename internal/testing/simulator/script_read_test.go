@@ -84,23 +84,3 @@ func TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion(t *testing.T) {
 	require.False(t, wasFirstReadAnswered)
 	require.NoError(t, s.Converge())
 }
-
-// A stall has raised the host's timeout to its limit, and with it the lifetime of a frame.
-func TestReadThatAwaitsLiarAsksFailedMemberAgain(t *testing.T) {
-	t.Parallel()
-	const liar, resetMember = 3, 2
-	options := DefaultOptions(4)
-	options.Liars = []int{liar}
-	s := startClusterWithOptions(t, options)
-	host := connectNewClient(t, s)
-	for member := range 4 {
-		s.scheduleAfter(900*time.Millisecond, s.Pause(member))
-	}
-	s.startRead(host, buildGet(0))
-	require.NoError(t, s.RunFor(950*time.Millisecond))
-
-	s.adversary.isSilent, s.adversary.replyStrategy = true, withholdReplies
-	read := s.startRead(host, buildGet(0))
-	findConnection(t, s, host, resetMember).socket.Close()
-	require.NoError(t, s.RunUntil(3*time.Second, func() bool { return read.Result != nil }))
-}

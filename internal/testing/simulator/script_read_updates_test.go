@@ -26,7 +26,7 @@ func findQuorumRoundTrip(s *Simulation, killedMembers []int) time.Duration {
 // measureHotKeyReads reads a key that is written every 5 ms, one read at a time. The latencies are in ascending order.
 func measureHotKeyReads(t *testing.T, s *Simulation, writer *directWriter, readCount int) (latencies []time.Duration) {
 	t.Helper()
-	s.clients[0].host.CloseConnections(s.GetTime(), errSocketClosed)
+	closeConnections(s, s.clients[0])
 	s.startRead(s.clients[0], buildGet(0))
 	require.NoError(t, s.RunFor(time.Second))
 	s.scheduleEvery(writer.interval, func() { writer.startPut() })
@@ -50,7 +50,8 @@ func TestR5KeyThatChangesInEveryBlockIsReadInOneRoundTrip(t *testing.T) {
 					s.Kill(member)
 				}
 				latencies := measureHotKeyReads(t, s, writer, 30)
-				t.Logf("host_site=%d shortest=%s median=%s longest=%s second_round_count=%d", hostSite, latencies[0], latencies[len(latencies)/2], slices.Max(latencies), s.clients[0].host.GetStatistics().SecondRoundCount)
+				t.Logf("host_site=%d shortest=%s median=%s longest=%s second_round_count=%d", hostSite, latencies[0],
+					latencies[len(latencies)/2], slices.Max(latencies), s.clients[0].path.GetStatistics().SecondRoundCount)
 				require.Less(t, slices.Max(latencies), findQuorumRoundTrip(s, killedMembers)+maxExecutionSkew)
 			})
 		})

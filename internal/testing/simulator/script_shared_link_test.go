@@ -7,17 +7,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
-const sharedLinkValueBytes = 1000 << 10
+const (
+	sharedLinkValueBytes = 1000 << 10
+	slowBackup           = 4
+)
 
 // putThroughSlowBackup saves a large value that a backup, which the quorum needs, must fetch at bytesPerSecond.
 // It returns the bytes that this backup has received.
 func putThroughSlowBackup(
 	t *testing.T, bytesPerSecond int, requestDelay time.Duration, droppedKinds ...string,
 ) (*Simulation, int) {
-	const slow = 4
+	s, write := startPutThroughSlowBackup(t, bytesPerSecond, requestDelay, droppedKinds...)
+	require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return write.IsDone }))
+	return s, s.companies[slowBackup].machine.process.receivedBytes
+}
+
+func startPutThroughSlowBackup(
+	t *testing.T, bytesPerSecond int, requestDelay time.Duration, droppedKinds ...string,
+) (*Simulation, *Write) {
+	const slow = slowBackup
 	s := startClusterOnSlowLinks(t, 7, 5, 6)
 	dropMessages(s, func(packet Packet) bool { return packet.From > slow && isMessageKind(packet, "prepare", "commit") })
 	s.options.LinkBytesPerSecond, s.options.ValuePaddingBytes = 1000*bytesPerMegabit, sharedLinkValueBytes
@@ -30,9 +40,7 @@ func putThroughSlowBackup(
 		}
 		return isDelayed || packet.To == slow && isMessageKind(packet, droppedKinds...)
 	})
-	write := s.Put(0)
-	require.NoError(t, s.RunUntil(2*time.Minute, func() bool { return write.IsDone }))
-	return s, s.companies[slow].machine.process.receivedBytes
+	return s, s.Put(0)
 }
 
 // Beside a gateway's copy and the statuses, the block gets less than MinTransferRate, and takes longer than MaxTimeout.
@@ -43,28 +51,11 @@ func TestO9FetchOnSharedLinkReplacesNoPrimary(t *testing.T) {
 	require.Less(t, receivedBytes, sharedLinkValueBytes*3/2)
 }
 
-// The link's queue delays each response beyond the next request.
-func TestO9LateResponseEndsFurtherFetches(t *testing.T) {
-	t.Parallel()
-	s, receivedBytes := putThroughSlowBackup(t, 400<<10, 250*time.Millisecond)
-	require.Zero(t, s.GetStatus(1).View)
-	require.Less(t, receivedBytes, sharedLinkValueBytes*5/2)
-}
-
 // Without the proposal, the backup asks the member whose PREPARE names the block.
 func TestO9FetchFromAnotherBackupReplacesNoPrimary(t *testing.T) {
 	t.Parallel()
 	s, _ := putThroughSlowBackup(t, 400<<10, 0, "proposal")
 	require.Zero(t, s.GetStatus(1).View)
-}
-
-// Two copies need over 10 s, so the backup asks for a third.
-func TestO9LateResponseAtMinimumRateReplacesNoPrimary(t *testing.T) {
-	t.Parallel()
-	s, _ := putThroughSlowBackup(t, 130<<10, 250*time.Millisecond)
-	knownbugtest.ExpectFailure(t, `^Should be zero, but was [12]$`, func(t require.TestingT) {
-		require.Zero(t, s.GetStatus(1).View)
-	})
 }
 
 // A large message that took long to verify counts as a transfer for up to a second after its arrival.

@@ -16,12 +16,6 @@ func delaySentMessages(s *Simulation, sender *socket, delay time.Duration) {
 	}
 }
 
-// The slow member has the highest floor. When its answer arrives, that state has left the others' history.
-func TestChangingKeyIsReadableBesideRepliesSlowerThanHistory(t *testing.T) {
-	t.Parallel()
-	require.NotNil(t, readChangingKeyBesideSlowReplies(t, 300*time.Millisecond, 10*time.Second).Result)
-}
-
 func TestChangingKeyIsReadableBesideLinkThatIsSlowInBothDirections(t *testing.T) {
 	t.Parallel()
 	read := readChangingKeyBesideSlowReplies(t, 2200*time.Millisecond, 30*time.Second)

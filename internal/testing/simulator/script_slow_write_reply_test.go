@@ -17,9 +17,7 @@ func TestWriteCompletesIfQuorumNeedsMemberWithSlowReplies(t *testing.T) {
 	require.NoError(t, s.RunFor(10*time.Second))
 	// The host would replace a connection that falls silent for several seconds, and the new one has no delay.
 	for delay := time.Second; delay <= 4*time.Second; delay += time.Second {
-		for _, connection := range s.companies[slow].machine.process.clientConnections {
-			delaySentMessages(s, connection.socket, delay)
-		}
+		delayRepliesOfMember(s, slow, delay)
 		s.Put(0)
 		require.NoError(t, s.RunFor(delay+time.Second))
 	}

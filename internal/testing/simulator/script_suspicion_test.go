@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
-	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
@@ -193,10 +192,7 @@ func TestByzantineForwardsDoNotDeposeCorrectPrimary(t *testing.T) {
 		}
 		require.NoError(t, s.RunFor(12*time.Millisecond))
 	}
-	delay := buildDelay(time.Millisecond, time.Millisecond)
-	s.gateways[0].tamper = func(c *hostConnection, packet channel.Packet, to direction) bool {
-		return packet.GetMember() == liar || delay(c, packet, to)
-	}
+	delayOtherMembers(s, liar, time.Millisecond)
 	write := s.Put(0)
 	waitUntil(t, s, func() bool { return write.Request != nil })
 	forward(write.Request)

@@ -81,7 +81,11 @@ func TestO10MissingBodiesStopNoDeadline(t *testing.T) {
 	t.Parallel()
 	options := buildLocalOptions(0)
 	options.ValuePaddingBytes = 4 << 10
-	s := startClusterWithOptions(t, options)
+	// A new host's first request may reach only q members, and the primary would then send all bodies to the others.
+	s := startLinkedCluster(t, options)
+	s.Get(0)
+	require.NoError(t, s.RunFor(20*time.Millisecond))
+	requireSavedPut(t, s, 0)
 	writer := startDirectWriter(t, s)
 	droppedCount, _ := dropMessages(s, func(packet Packet) bool { return packet.From == 0 && isMessageKind(packet, "block_response") })
 	writer.isWithheld = func(member int) bool { return member != 0 }

@@ -182,6 +182,7 @@ func TestLoneSuspicionChangesNoViewAndStopsNoVote(t *testing.T) {
 			s.StartWorkload()
 			s.BlockClients(blockedMembers...)
 			dropMessages(s, func(packet Packet) bool { return packet.To == 3 && !isMessageKind(packet, "status") })
+			s.Put(0) // The workload may write nothing within the timeout.
 			require.NoError(t, s.RunFor(time.Second))
 			require.True(t, hasNotice(s, 3, node.NoticePrimarySuspected, rule))
 			require.EqualValues(t, 1, s.GetStatus(3).RequestedView)
@@ -212,7 +213,7 @@ func TestPrimaryRestartsInMidBlockWithoutFurtherTraffic(t *testing.T) {
 			s.AddCrashPoint(point)
 			write := s.Put(0)
 			waitUntil(t, s, func() bool {
-				return point.HasFired && s.machines[1].process.frontend.Counters.WriteCount.Load()+s.machines[2].process.frontend.Counters.WriteCount.Load() == 4
+				return point.HasFired && getWriteCount(s, 1)+getWriteCount(s, 2) == 4
 			})
 			s.BlockClients(0, 1, 2, 3)
 			waitUntil(t, s, func() bool {

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
-	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
@@ -56,7 +55,7 @@ type Simulation struct {
 	gateways []*gatewayMachine
 	// handshakeFlights is by token.
 	handshakeFlights map[string]*handshakeFlight
-	channelCounters  terminator.Counters
+	streamCounters
 
 	network   network
 	adversary *adversary

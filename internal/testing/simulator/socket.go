@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/terminator"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -25,8 +24,7 @@ type socket struct {
 	site  int
 	// company is set at both ends of a link between two companies.
 	company *company
-	// channel, if set, takes the place of peer.
-	channel *terminator.Channel
+	streamSocket
 	// isReachable reports whether packets arrive at this end.
 	isReachable func() bool
 	// isBlocked, if set, stops the reader until the next call of readMessages.
@@ -83,8 +81,7 @@ func (k *socket) Flush() {
 	if k.queued = nil; len(k.unflushed) == 0 {
 		return
 	}
-	if k.channel != nil {
-		k.flushToChannel()
+	if k.flushToChannel() {
 		return
 	}
 	s, faults, messages := k.simulation, k.simulation.network.faults, k.unflushed

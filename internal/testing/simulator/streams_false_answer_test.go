@@ -1,8 +1,9 @@
+//go:build !exchange
+
 package simulator
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -15,9 +16,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// byzantineMember is the faulty member of a cluster of four.
-const byzantineMember = 3
 
 // findConnection returns a member's end of its connection to host.
 func findConnection(t *testing.T, s *Simulation, host *client, member int) *clientConnection {
@@ -60,15 +58,6 @@ func buildForgedAnswer(member int, epoch *membership.Epoch) *wire.FrameAnswer {
 func sendAnswers(c *clientConnection, requestID uint64, answers ...*wire.FrameAnswer) {
 	c.queueLie(&wire.ReplicaMessage{RequestId: requestID, Body: &wire.ReplicaMessage_ReadReply{ReadReply: &wire.ReadReply{Answers: answers}}})
 	c.socket.Flush()
-}
-
-// putEverywhere returns once every member has executed a new version of key.
-func putEverywhere(t *testing.T, s *Simulation, key int) {
-	t.Helper()
-	sequence := requireSavedPut(t, s, key).Result.Sequence
-	waitUntil(t, s, func() bool {
-		return !slices.ContainsFunc(s.machines, func(target *machine) bool { return !s.isServing(target, sequence) })
-	})
 }
 
 // buildCurrentAnswer returns the Byzantine member's true answer to a get of key 0 by host.
@@ -138,4 +127,24 @@ func TestG2GatewayCannotChangeAnswers(t *testing.T) {
 	require.NoError(t, s.RunUntil(time.Second, func() bool { return read.Result != nil }), "G2 violated: changed answers counted")
 	require.EqualValues(t, 2, read.Result.GetValue().GetCurrentVersion())
 	require.Positive(t, host.router.GetStatistics().ForgedRecordCount)
+}
+
+// A stall has raised the host's timeout to its limit, and with it the lifetime of a frame.
+func TestReadThatAwaitsLiarAsksFailedMemberAgain(t *testing.T) {
+	t.Parallel()
+	const liar, resetMember = 3, 2
+	options := DefaultOptions(4)
+	options.Liars = []int{liar}
+	s := startClusterWithOptions(t, options)
+	host := connectNewClient(t, s)
+	for member := range 4 {
+		s.scheduleAfter(900*time.Millisecond, s.Pause(member))
+	}
+	s.startRead(host, buildGet(0))
+	require.NoError(t, s.RunFor(950*time.Millisecond))
+
+	s.adversary.isSilent, s.adversary.replyStrategy = true, withholdReplies
+	read := s.startRead(host, buildGet(0))
+	findConnection(t, s, host, resetMember).socket.Close()
+	require.NoError(t, s.RunUntil(3*time.Second, func() bool { return read.Result != nil }))
 }

@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package simulator
 
 import (
@@ -9,14 +11,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
-
-// dropConnectionState makes the host's current connections deliver nothing in either direction. New ones work.
-func dropConnectionState(sender *client) {
-	for _, conn := range sender.gatewaySockets {
-		conn.alterMessage = func([]byte) [][]byte { return nil }
-		conn.peer.alterMessage = conn.alterMessage
-	}
-}
 
 func isPing(packet channel.Packet) bool {
 	return packet.Kind == channel.ClosePacket && packet.Address == channel.PingAddress
@@ -48,20 +42,6 @@ func TestHostReplacesSilentConnections(t *testing.T) {
 			require.NoError(t, s.RunUntil(7*time.Second, func() bool { return read.Result != nil }))
 		})
 	}
-}
-
-func TestHostOutlastsLostRouteWithRequestsInFlight(t *testing.T) {
-	t.Parallel()
-	s := startGatewayCluster(t, buildGatewayOptions())
-	sender := s.clients[0]
-	measureRequests(t, s, 2*time.Second)
-	dropConnectionState(sender)
-	sender.hasNoRoute = true
-	write := s.startWrite(sender, s.buildTransaction(s.buildPut(0, nil)), nil, 55*time.Second)
-	require.NoError(t, s.RunFor(12*time.Second))
-	sender.hasNoRoute = false
-	require.NoError(t, s.RunUntil(10*time.Second, func() bool { return write.IsDone }))
-	require.NotNil(t, write.recordedResult)
 }
 
 func TestHostResumesAfterSecondLossOfConnectionState(t *testing.T) {

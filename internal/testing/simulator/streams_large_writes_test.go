@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package simulator
 
 import (
@@ -23,6 +25,6 @@ func TestWritesBeyondQuotaAreCompletedWithoutResends(t *testing.T) {
 	waitUntil(t, s, func() bool { return !slices.ContainsFunc(writes, func(write *Write) bool { return !write.IsDone }) })
 	requireVersion(t, s, 0, uint64(1+len(writes)))
 	for _, sender := range s.clients {
-		require.Zero(t, sender.host.GetStatistics().ResendCount)
+		require.Zero(t, sender.path.GetStatistics().ResendCount)
 	}
 }

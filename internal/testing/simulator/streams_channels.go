@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package simulator
 
 import (
@@ -59,7 +61,8 @@ func (l *linkServer) StartHandshake(route *terminator.Route) channel.Pipe {
 // AcceptChannel puts a socket between the channel and the front end, where liars and scripts alter messages.
 func (l *linkServer) AcceptChannel(accepted *terminator.Channel, exporter channel.Exporter) terminator.Connection {
 	p := l.owner
-	c := &clientConnection{socket: &socket{simulation: p.simulation, owner: p, channel: accepted}, host: l.acceptedHost, exporter: exporter}
+	conn := &socket{simulation: p.simulation, owner: p, streamSocket: streamSocket{accepted}}
+	c := &clientConnection{socket: conn, host: l.acceptedHost, exporter: exporter}
 	c.Connection = p.frontend.Accept(channelSender{Channel: accepted, socket: c.socket}, exporter, c)
 	p.serveClient(c)
 	return channelConnection{c}
@@ -83,8 +86,16 @@ func (s channelSender) Flush() {
 	s.Channel.Flush()
 }
 
-// flushToChannel replaces the network for a socket with a channel.
-func (k *socket) flushToChannel() {
+type streamCounters struct{ channelCounters terminator.Counters }
+
+// streamSocket is the part of a socket that only streams need. Its channel, if set, replaces the socket's peer.
+type streamSocket struct{ channel *terminator.Channel }
+
+// flushToChannel replaces the network for a socket with a channel. It returns false for any other.
+func (k *socket) flushToChannel() bool {
+	if k.channel == nil {
+		return false
+	}
 	for _, encoded := range k.unflushed {
 		if message := (&wire.ReplicaMessage{}); encoded == nil || message.UnmarshalVTUnsafe(encoded) != nil || k.channel.Queue(message) != nil {
 			k.channel.Close()
@@ -92,6 +103,7 @@ func (k *socket) flushToChannel() {
 	}
 	k.unflushed = nil
 	k.channel.Flush()
+	return true
 }
 
 // channelConnection implements terminator.Connection.

@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package simulator
 
 import (

@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package simulator
 
 import (
@@ -47,19 +49,6 @@ func TestHostWithOneGatewayKeepsItsSlowChannels(t *testing.T) {
 	require.NoError(t, s.RunUntil(11*time.Second, func() bool { return read.Result != nil }))
 	require.EqualValues(t, 7, getHandshakeCount(s.clients[0]))
 	require.Zero(t, s.channelCounters.AttachmentCount.Load())
-}
-
-func TestOnlyGatewayThatLosesPacketDelaysReadBriefly(t *testing.T) {
-	t.Parallel()
-	options := buildGatewayOptions()
-	options.Gateways.SeparateCount = 1
-	s := startGatewayCluster(t, options)
-	s.clients[0].hasOnlySeparateGateways = true
-	tamperWithAllGateways(s, dropPackets)
-	read := s.Get(0)
-	require.NoError(t, s.RunFor(300*time.Millisecond))
-	tamperWithAllGateways(s, nil)
-	require.NoError(t, s.RunUntil(4*time.Second, func() bool { return read.Result != nil }))
 }
 
 // A host cannot tell an overload from Byzantine gateways, so it must search. Its load stays bounded meanwhile.
@@ -176,4 +165,24 @@ func TestRefusedHandshakesDoNotDelayTheNextOne(t *testing.T) {
 	require.NoError(t, s.RunFor(5*time.Second))
 	tamperWithAllGateways(s, nil)
 	require.NoError(t, s.RunUntil(1500*time.Millisecond, func() bool { return write.IsDone }))
+}
+
+// Each gateway delays every packet, as when a fleet has overloaded them or the replicas.
+func TestHostAddsLittleToAnOverloadOfAllGateways(t *testing.T) {
+	t.Parallel()
+	s := startGatewayCluster(t, buildGatewayOptions())
+	sender := s.clients[0]
+	tamperWithAllGateways(s, buildDelay(3*time.Second, 3*time.Second))
+	for range 6 {
+		s.Get(0)
+		require.NoError(t, s.RunFor(6*time.Second))
+	}
+	probeCount := sender.router.GetStatistics().ProbeCount
+	t.Logf("probe_count=%d dial_count=%d", probeCount, sender.router.dialCount)
+	require.EqualValues(t, 7, sender.host.GetStatistics().HandshakeCount)
+	require.Less(t, probeCount, uint64(500))
+
+	tamperWithAllGateways(s, nil)
+	require.NoError(t, s.RunFor(6*time.Second))
+	require.Zero(t, measureRequests(t, s, time.Second).recoveryTime)
 }

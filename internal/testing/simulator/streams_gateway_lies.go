@@ -1,3 +1,5 @@
+//go:build !exchange
+
 package simulator
 
 import (
@@ -7,13 +9,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
-)
-
-type direction int
-
-const (
-	toReplica direction = iota
-	toHost
 )
 
 // tamperFunc gets a copy of each packet of a host's connection, and reports whether the original is forwarded.
@@ -141,4 +136,11 @@ func restrictToMembers(victims quorum.MemberSet, tamper tamperFunc) tamperFunc {
 	return func(c *hostConnection, packet channel.Packet, to direction) bool {
 		return packet.Kind == channel.ReachablePacket || !victims.Has(packet.GetMember()) || tamper(c, packet, to)
 	}
+}
+
+func (s *Simulation) injectPacketLie(target *gatewayMachine) {
+	lie := drawElement(s.faultRandom, gatewayLies...)
+	victims := drawElement(s.faultRandom, ^quorum.MemberSet(0), quorum.MemberSet(s.faultRandom.Uint64()))
+	s.tracef("FAULT %s target=%s victims=%b", lie.name, target.name, victims&(1<<len(s.companies)-1))
+	target.tamper = restrictToMembers(victims, lie.build(s))
 }

@@ -1,7 +1,8 @@
+//go:build !exchange
+
 package simulator
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -137,17 +138,4 @@ func TestW3ReplyNeedsSignatureOfActiveKey(t *testing.T) {
 	require.EqualValues(t, 1, s.clients[0].host.GetMemberCounters()[byzantineMember].ForgedCount)
 	s.BlockClients()
 	waitForCode(t, s, write, wire.Code_CODE_OK)
-}
-
-func TestR7RequestsStartAgainUnderNewMemberList(t *testing.T) {
-	t.Parallel()
-	s := startCluster(t, 5)
-	s.RemoveMember(4)
-	waitUntil(t, s, func() bool {
-		return !slices.ContainsFunc(s.machines[:4], func(target *machine) bool { return target.process.node.GetServingState().Epoch.IsVoter(4) })
-	})
-	require.True(t, s.clients[0].host.GetMembers().IsVoter(4))
-	write, read := s.Put(1), s.Get(0)
-	require.NoError(t, s.RunUntil(200*time.Millisecond, func() bool { return write.Result != nil && read.Result != nil }), "R7 violated: a frame waited under the earlier list")
-	requireVersion(t, s, 1, 1)
 }

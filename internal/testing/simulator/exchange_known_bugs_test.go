@@ -1,0 +1,55 @@
+//go:build exchange
+
+package simulator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+)
+
+// The slow member has the highest floor. When its answer arrives, that state has left the others' history.
+func TestR5ChangingKeyIsReadableBesideAnswersSlowerThanHistory(t *testing.T) {
+	t.Parallel()
+	read := readChangingKeyBesideSlowReplies(t, 300*time.Millisecond, 10*time.Second)
+	knownbugtest.ExpectFailure(t, `^Expected value not to be nil`, func(t require.TestingT) {
+		require.NotNil(t, read.Result)
+	})
+}
+
+func TestF1FewHostsDialWhileAllGatewaysAreBrieflyLate(t *testing.T) {
+	t.Parallel()
+	const hostCount = 20
+	dialCount := countDialsInShortOverload(t, hostCount)
+	require.LessOrEqual(t, dialCount, uint64(hostCount))
+	knownbugtest.ExpectFailure(t, `is not less than`, func(t require.TestingT) {
+		require.Less(t, dialCount, uint64(hostCount/2))
+	})
+}
+
+// Two copies need over 10 s, so the backup asks for further ones.
+func TestO9FetchAtMinimumRateReplacesNoPrimary(t *testing.T) {
+	t.Parallel()
+	s, _ := startPutThroughSlowBackup(t, 130<<10, 250*time.Millisecond)
+	require.NoError(t, s.RunFor(22*time.Second))
+	knownbugtest.ExpectFailure(t, `^Should be zero, but was [12]$`, func(t require.TestingT) {
+		require.Zero(t, s.GetStatus(1).View)
+	})
+}
+
+// TestFailedPrimaryStallsWritesBriefly meets this limit with a separate gateway.
+func TestF1PausedPrimaryStallsHostsOfItsEmbeddedGatewayBriefly(t *testing.T) {
+	t.Parallel()
+	options := buildLocalOptions()
+	options.Gateways.SeparateCount = 0
+	s := startClusterWithOptions(t, options)
+	s.scheduleAfter(50*time.Millisecond, func() { s.Pause(0) })
+	longest := measureLongestWrite(t, s, 300*time.Millisecond)
+	require.Less(t, longest, 800*time.Millisecond)
+	knownbugtest.ExpectFailure(t, `is not less than "150ms"`, func(t require.TestingT) {
+		require.Less(t, longest, 150*time.Millisecond)
+	})
+}
