@@ -32,7 +32,7 @@ type vaultAccessOptions struct {
 func addVaultAccessFlags(command *cobra.Command) *vaultAccessOptions {
 	options := &vaultAccessOptions{vaultOptions: addVaultFlags(command)}
 	command.Flags().StringArrayVar(&options.mounts, "mount", nil,
-		"a KV mount and its keys here, as `PATH=COMPANY/NAMESPACE[/PREFIX]`; may be repeated (required)")
+		"a secrets engine and its keys here, as `PATH=COMPANY/NAMESPACE[/PREFIX]`; may be repeated (required)")
 	_ = command.MarkFlagRequired("mount") // Fails only for an undefined flag.
 	command.Flags().StringArrayVar(&options.sampleJWTs, "sample-jwt", nil,
 		"take an auth method's issuer and audience from a JWT, as `AUTH_PATH=FILE`; may be repeated")

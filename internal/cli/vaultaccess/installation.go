@@ -35,6 +35,8 @@ type Installation struct {
 
 	policies map[string]*vaultpolicy.Policy
 	roles    []*role
+	// materialPrefixes holds, for each engine, the prefix of the keys of its names.
+	materialPrefixes map[*vaultpolicy.Mount]string
 }
 
 // ParseMounts parses definitions of the form PATH=COMPANY/NAMESPACE[/PREFIX]. Its errors match client.ErrInvalid.
@@ -84,7 +86,7 @@ type Source struct {
 func (s Source) ReadInstallation(ctx context.Context, mounts []*vaultpolicy.Mount) (*Installation, error) {
 	installation := &Installation{
 		Company: getCompany(mounts[0]), Mounts: mounts, Files: map[string][]byte{},
-		policies: map[string]*vaultpolicy.Policy{},
+		policies: map[string]*vaultpolicy.Policy{}, materialPrefixes: map[*vaultpolicy.Mount]string{},
 	}
 	for _, read := range []func(context.Context, *Installation) error{s.readMounts, s.readPolicies, s.readRoles} {
 		if err := read(ctx, installation); err != nil {
@@ -136,15 +138,14 @@ func (s Source) readMounts(ctx context.Context, installation *Installation) erro
 			return fmt.Errorf("%w: Vault has no mount %q, only %q", client.ErrInvalid, mount.Path,
 				slices.Sorted(maps.Keys(engines)))
 		}
-		if mount.IsVersion1, err = engine.IsKVVersion1(mount.Path); err != nil {
+		if kind, isEngine := engineKinds[engine.Type]; isEngine {
+			err = s.readEngine(ctx, installation, mount, kind)
+		} else {
+			err = s.readKVMount(ctx, mount, engine)
+		}
+		if err != nil {
 			return err
 		}
-		source := &importexport.VaultSource{VaultClient: s.Vault, Mount: mount.Path, IsVersion1: mount.IsVersion1}
-		names, err := source.ListNames(ctx)
-		if err != nil && !errors.Is(err, importexport.ErrVaultPathEmpty) {
-			return err
-		}
-		mount.AddKeys(names)
 		delete(engines, mount.Path+"/")
 	}
 	builtInTypes := []string{"system", "identity", "cubbyhole", "agent_registry"}
@@ -153,6 +154,19 @@ func (s Source) readMounts(ctx context.Context, installation *Installation) erro
 			installation.addNotice("the secrets engine %q, of type %s, has no --mount and is not migrated", path, engineType)
 		}
 	}
+	return nil
+}
+
+func (s Source) readKVMount(ctx context.Context, mount *vaultpolicy.Mount, engine importexport.VaultMount) (err error) {
+	if mount.IsVersion1, err = engine.IsKVVersion1(mount.Path); err != nil {
+		return err
+	}
+	source := &importexport.VaultSource{VaultClient: s.Vault, Mount: mount.Path, IsVersion1: mount.IsVersion1}
+	names, err := source.ListNames(ctx)
+	if err != nil && !errors.Is(err, importexport.ErrVaultPathEmpty) {
+		return err
+	}
+	mount.AddKeys(names)
 	return nil
 }
 

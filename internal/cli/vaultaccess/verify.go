@@ -85,6 +85,12 @@ func (i *Installation) ReadCluster(
 		if mount.IsAppRole { // Its keys hold no values.
 			continue
 		}
+		if mount.IsEngine() {
+			if err := cluster.readMaterialNames(ctx, session, mount, i.materialPrefixes[mount], timeout); err != nil {
+				return nil, err
+			}
+			continue
+		}
 		isAbsent := map[string]bool{}
 		for _, name := range mount.GetKeyNames() {
 			isAbsent[name] = true
@@ -197,7 +203,7 @@ func (s Source) Verify(ctx context.Context, t *Translation, cluster *Cluster) (V
 	identities := t.listIdentities(cluster)
 	result := Verification{IdentityCount: len(identities), Differences: append([]Difference{}, cluster.missingKeys...)}
 	for _, mount := range t.Mounts {
-		if !mount.IsAppRole {
+		if !mount.IsAppRole && !mount.IsEngine() {
 			result.KeyCount += len(mount.GetKeyNames())
 		}
 	}
@@ -214,7 +220,11 @@ func (s Source) Verify(ctx context.Context, t *Translation, cluster *Cluster) (V
 			})
 			var err error
 			for _, mount := range t.Mounts {
-				err = errors.Join(err, check.compareMount(ctx, mount, cluster.collectGrants(subject, mount)))
+				compare := check.compareMount
+				if mount.IsEngine() {
+					compare = check.compareEngine
+				}
+				err = errors.Join(err, compare(ctx, mount, cluster.collectGrants(subject, mount)))
 			}
 			return func() {
 				if result.Differences = append(result.Differences, check.differences...); check.isTemplated {
@@ -243,19 +253,15 @@ type identityCheck struct {
 
 func (c *identityCheck) compareMount(ctx context.Context, mount *vaultpolicy.Mount, grants vaultpolicy.Grants) error {
 	classes := mount.ClassifyKeys(c.acl, grants)
-	getCapabilities := c.acl.GetCapabilities
-	if !c.isTemplated && len(c.policies) > 0 { // A token without policies would get those of its creator.
-		var paths []string
-		for _, class := range classes {
-			for _, name := range class.Samples {
-				paths = append(append(paths, mount.ListPaths(name)...), mount.BuildListPath(name))
-			}
+	var paths []string
+	for _, class := range classes {
+		for _, name := range class.Samples {
+			paths = append(append(paths, mount.ListPaths(name)...), mount.BuildListPath(name))
 		}
-		answers, err := c.fetchCapabilities(ctx, paths)
-		if err != nil {
-			return err
-		}
-		getCapabilities = func(path string) vaultpolicy.Capabilities { return vaultpolicy.ParseCapabilities(answers[path]) }
+	}
+	getCapabilities, err := c.loadCapabilities(ctx, paths)
+	if err != nil {
+		return err
 	}
 	for _, class := range classes {
 		isReported := map[DifferenceKind]bool{}
@@ -277,6 +283,17 @@ func (c *identityCheck) compareMount(ctx context.Context, mount *vaultpolicy.Mou
 		}
 	}
 	return nil
+}
+
+// loadCapabilities returns a function for the capabilities on each of paths. Vault supplies them if it can.
+func (c *identityCheck) loadCapabilities(
+	ctx context.Context, paths []string,
+) (func(path string) vaultpolicy.Capabilities, error) {
+	if c.isTemplated || len(c.policies) == 0 { // A token without policies would get those of its creator.
+		return c.acl.GetCapabilities, nil
+	}
+	answers, err := c.fetchCapabilities(ctx, paths)
+	return func(path string) vaultpolicy.Capabilities { return vaultpolicy.ParseCapabilities(answers[path]) }, err
 }
 
 func post[Data any](ctx context.Context, source Source, path string, body map[string]any) (Data, error) {

@@ -29,8 +29,10 @@ type Mount struct {
 	// IsAppRole marks an AppRole auth method, whose keys are its routes. It needs IsVersion1, for paths without sections.
 	IsAppRole bool
 
-	names []string
-	root  tree
+	// engine is nil unless SetEngine has made the keys routes.
+	engine *engine
+	names  []string
+	root   tree
 }
 
 // tree holds the names under one prefix.

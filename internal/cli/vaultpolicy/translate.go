@@ -99,6 +99,10 @@ func (t *Translator) Translate(acl *ACL) Grants {
 	grants := Grants{}
 	for _, mount := range t.Mounts {
 		walk := &translation{Translator: t, acl: acl, mount: mount, grants: grants}
+		if mount.IsEngine() {
+			walk.visitEngine()
+			continue
+		}
 		walk.visitDirectory("", &mount.root, mount.openRoot(acl), 0)
 		walk.reportLostList("")
 	}

@@ -88,8 +88,8 @@ func (p *parameters) takeStrings(name string) (values []string) {
 func (c *call) listCapabilities(path string) (capabilities []string, err error) {
 	m, mountErr := c.findMount(path, http.StatusNotFound, "")
 	section, rest := m.splitPath(path)
-	if route := engineRoutes[m.engine][section]; route != nil {
-		return c.listEngineCapabilities(route, m.target+"/"+section+"/"+rest)
+	if engineRoutes[m.engine][section] != nil || m.engine == engineTransit {
+		return c.listEngineCapabilities(m, section, rest)
 	}
 	if hasRoute := mountErr == nil && (m.engine != engineDatabase || section == staticCredentialsSection); !hasRoute {
 		return nil, nil

@@ -21,6 +21,8 @@ var errNoMaterial = newStatusError(http.StatusNotFound, "")
 // engineRoutes maps an engine, and the first segment of a path in its mount, to the handlers that use the engine's
 // identity.
 var engineRoutes = map[engine]map[string]methodTable{
+	engineTransit: transitRoutes,
+
 	engineDatabase: {},
 }
 
@@ -29,13 +31,19 @@ func (m mount) getMaterialKey(name string) string {
 	return m.target + materialNamespaceSuffix + "/" + name
 }
 
+// hasMaterialNamespace reports whether the mount's target is a namespace whose name has room for the suffix.
+func (m mount) hasMaterialNamespace() bool {
+	_, err := operation.ParseNamespace(m.target + materialNamespaceSuffix)
+	return err == nil
+}
+
 // checkEngineRoute returns an error unless the agent can serve the routes of engineRoutes in c.mount.
 func (c *call) checkEngineRoute() error {
 	if c.agent.config.EngineConfigPath == "" {
 		return newBadRequestError("the agent has no such route without `heptad agent --engine-config`: path=%.200q",
 			c.request.URL.Path)
 	}
-	if _, err := operation.ParseNamespace(c.mount.target + materialNamespaceSuffix); err != nil {
+	if !c.mount.hasMaterialNamespace() {
 		return newBadRequestError("this route needs a mount of COMPANY/NAMESPACE: mount=%s target=%s",
 			c.mount.path, c.mount.target)
 	}
@@ -86,20 +94,25 @@ func convertEngineError(err error) error {
 	return err
 }
 
-// listEngineCapabilities returns Vault's capabilities on route, for a caller that needs to read key.
-func (c *call) listEngineCapabilities(route methodTable, key string) (capabilities []string, err error) {
-	permissions, err := c.session.GetPermissions(c.ctx, key)
-	if err != nil && !errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrNotFound) {
-		return nil, err
-	}
-	if permissions&client.PermissionRead == 0 {
-		return nil, nil
-	}
-	if route[http.MethodGet] != nil {
-		capabilities = append(capabilities, "read")
-	}
-	if route[http.MethodPut] != nil {
-		capabilities = append(capabilities, "update")
+// listEngineCapabilities returns Vault's capabilities on the path section/rest of m, which is in engineRoutes.
+func (c *call) listEngineCapabilities(m mount, section, rest string) (capabilities []string, _ error) {
+	for _, kind := range []struct{ method, capability string }{
+		{methodList, "list"}, {http.MethodGet, "read"}, {http.MethodPut, "update"},
+	} {
+		resource := section + "/" + rest
+		if m.engine == engineTransit && section == transitKeysSection {
+			resource = getTransitKeysResource(rest, kind.method)
+		}
+		if resource == "" || engineRoutes[m.engine][section][kind.method] == nil {
+			continue
+		}
+		permissions, err := c.session.GetPermissions(c.ctx, m.target+"/"+resource)
+		if err != nil && !errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrNotFound) {
+			return nil, err
+		}
+		if permissions&client.PermissionRead != 0 {
+			capabilities = append(capabilities, kind.capability)
+		}
 	}
 	return capabilities, nil
 }

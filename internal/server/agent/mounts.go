@@ -24,6 +24,7 @@ const (
 	engineKV2 engine = iota
 	engineKV1
 	engineDatabase
+	engineTransit
 )
 
 func isWithinPath(name, parent string) bool {
@@ -45,6 +46,7 @@ func (m mount) splitPath(vaultPath string) (section, name string) {
 func parseMounts(agentConfig *Config, companies []string) (mounts []mount, err error) {
 	for mountEngine, definitions := range [][]string{
 		engineKV2: agentConfig.Mounts, engineKV1: agentConfig.KV1Mounts, engineDatabase: agentConfig.DatabaseMounts,
+		engineTransit: agentConfig.TransitMounts,
 	} {
 		if mounts, err = appendMounts(mounts, engine(mountEngine), definitions, companies); err != nil {
 			return nil, err
@@ -69,6 +71,8 @@ func appendMounts(mounts []mount, mountEngine engine, definitions, companies []s
 			err = fmt.Errorf("the path %s overlaps an earlier mount", m.path)
 		case !slices.Contains(companies, company):
 			err = fmt.Errorf("company %q is not among the members %v", company, companies)
+		case mountEngine == engineTransit && !m.hasMaterialNamespace():
+			err = fmt.Errorf("expected PATH=COMPANY/NAMESPACE, such as transit=%s/transit", company)
 		case hasNamespace:
 			_, err = operation.ParsePrefix(m.target + "/")
 		}

@@ -92,8 +92,13 @@ func (c *call) parseBody(maxBytes int) error {
 		c.parameters = parameters{fields: jsonObject{"data": body.Bytes()}}
 		return nil
 	}
-	if body.Len() > maxParameterBytes && countParameterBytes(body.Bytes()) > maxParameterBytes {
-		return newStatusError(http.StatusRequestEntityTooLarge, `the fields other than "data" exceed the limit of %d bytes`, maxParameterBytes)
+	bulkNames := []string{"data"}
+	if c.mount.engine == engineTransit {
+		bulkNames = transitBulkNames
+	}
+	if body.Len() > maxParameterBytes && countParameterBytes(body.Bytes(), bulkNames) > maxParameterBytes {
+		return newStatusError(http.StatusRequestEntityTooLarge, `the fields other than "%s" exceed the limit of %d bytes`,
+			strings.Join(bulkNames, `", "`), maxParameterBytes)
 	}
 	c.parameters = parameters{ignoredNames: slices.Collect(maps.Keys(c.parameters.fields))}
 	if body.Len() > 0 && json.Unmarshal(body.Bytes(), &c.parameters.fields) != nil {
@@ -102,16 +107,17 @@ func (c *call) parseBody(maxBytes int) error {
 	return nil
 }
 
-// countParameterBytes stops at the first syntax error, which the caller's decoder reports.
-func countParameterBytes(body []byte) (byteCount int) {
+// countParameterBytes omits the values of bulkNames. It stops at the first syntax error, which the caller's decoder
+// reports.
+func countParameterBytes(body []byte, bulkNames []string) (byteCount int) {
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true)) // Finding duplicates allocates.
 	_, err := decoder.ReadToken()
 	for err == nil && byteCount <= maxParameterBytes && decoder.PeekKind() == '"' {
 		name, _ := decoder.ReadValue() // The next read returns the same error.
-		isData := convertToText(name) == "data"
+		isBulk := slices.Contains(bulkNames, convertToText(name))
 		byteCount += len(name)
 		var value jsontext.Value
-		if value, err = decoder.ReadValue(); !isData {
+		if value, err = decoder.ReadValue(); !isBulk {
 			byteCount += len(value)
 		}
 	}

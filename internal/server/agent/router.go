@@ -232,6 +232,9 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 	if route := engineRoutes[c.mount.engine][section]; route != nil {
 		return route, c.checkEngineRoute()
 	}
+	if c.mount.engine == engineTransit {
+		return nil, newTransitRouteError(section)
+	}
 	isValueSection := slices.Contains([]string{"data", "subkeys", staticCredentialsSection, kv1Section}, section)
 	c.readsValue = isValueSection && (method == http.MethodGet || method == http.MethodPatch)
 	isList := method == methodList || method == methodScan

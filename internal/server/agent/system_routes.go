@@ -32,6 +32,8 @@ func describeMount(m mount) map[string]any {
 		options["version"] = "1"
 	case engineDatabase:
 		engineType, options = "database", nil
+	case engineTransit:
+		engineType, options = "transit", nil
 	case engineKV2:
 	}
 	return map[string]any{

@@ -55,7 +55,12 @@ func provisionCompany(vault *vaultServer, ci *jwtlogintest.Provider, apiServer *
 		path "secret/data/+/shared"        { capabilities = ["read"] }
 		path "secret/data/app-*"           { capabilities = ["read"] }
 		path "legacy/billing/*"            { capabilities = ["create", "read", "update", "delete", "list"] }
-		path "transit/encrypt/orders"      { capabilities = ["update"] }`)
+		path "transit/encrypt/orders"      { capabilities = ["update"] }
+		path "transit/keys/+"              { capabilities = ["read"] }
+		path "transit/keys/+/rotate"       { capabilities = ["update"] }
+		path "transit/sign/+/sha2-384"     { capabilities = ["update"] }
+		path "transit/hmac/*"              { capabilities = ["update"] }
+		path "transit/hmac/orders"         { capabilities = ["deny"] }`)
 	vault.writePolicy("developer", `{"path": {"secret/metadata/*": {"capabilities": ["read", "list"]}}}`)
 	vault.writePolicy("own-namespace", fmt.Sprintf(
 		`path "secret/data/{{identity.entity.aliases.%s.metadata.service_account_namespace}}/*" { capabilities = ["read"] }`,
@@ -86,7 +91,7 @@ func TestGuide(t *testing.T) {
 	vault, ci, kubernetes := startVault(t), jwtlogintest.NewProvider(t), jwtlogintest.NewProvider(t)
 	apiServer := jwtlogintest.NewAPIServer(t)
 	provisionCompany(vault, ci, apiServer)
-	clients := provisionAppRoleClients(vault)
+	clients, transit := provisionAppRoleClients(vault), provisionTransit(vault)
 	vault.writePolicy("migration", listCodeBlocks(t, "vault-translation.md", "hcl")[0])
 	m := newMigration(t, vault, endtoend.StartCluster(t, endtoend.Options{}))
 	agentAddress := porttest.ReserveAddress(t)
@@ -116,18 +121,20 @@ func TestGuide(t *testing.T) {
 		_, err := server.Send(t.Context(), "GET", "sys/leader", "")
 		return err
 	})
+	t.Run("Transit", func(t *testing.T) { transit.checkWithVault(t, *m, vault, server) })
 	m.requireStatus(4, finalScript)
 	t.Run("Adoption", func(t *testing.T) { clients.checkAdoption(t, *m, vault, server) })
 	m.requireStatus(0, finalScript)
 	vault.stop()
 	t.Run("AppRoles", func(t *testing.T) { clients.checkWithoutVault(t, server) })
 	t.Run("Policies", func(t *testing.T) { checkBilling(t, clients.billing.logIn(t, server)) })
+	t.Run("TransitWithoutVault", func(t *testing.T) { transit.checkWithoutVault(t, server) })
 	t.Run("Logins", func(t *testing.T) { checkLogins(t, server, ci, kubernetes, apiServer) })
 }
 
 // checkDifferences changes each system in turn, and undoes that.
 func checkDifferences(t *testing.T, m migration, vault *vaultServer) {
-	const verify = "heptad access verify-vault" + mountFlags
+	const verify = "heptad access verify-vault" + mountFlags + " --mount transit=org1/transit"
 	m.t = t
 	for _, test := range []struct{ scope, grantee, expected string }{
 		{"org1/secret/billing/", "org1/vault/approle/billing",
@@ -136,6 +143,7 @@ func checkDifferences(t *testing.T, m migration, vault *vaultServer) {
 			`as vault/kubernetes/pods/shop/web-1: read: "legacy/other"`},
 		{"org1/heptad-approle/approle/role/ci/secret-id --permission put", "org1/vault/approle/billing",
 			`as vault/approle/billing: update: "auth/approle/role/ci/secret-id"`},
+		{"org1/transit/decrypt/", "org1/vault/approle/billing", `as vault/approle/billing: update: "transit/decrypt/`},
 		{"org1/legacy/other", "org1", `WIDER group vault/developer: read: "legacy/other"`},
 	} {
 		m.requireStatus(0, "heptad namespace grant "+test.scope+" "+test.grantee)
