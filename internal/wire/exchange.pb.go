@@ -991,6 +991,7 @@ type HostRequest struct {
 	// For bulk work without a write: how long the gateway may queue it, if it says so with RequestQueued (F5).
 	MaxWaitMs     uint32 `protobuf:"varint,12,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	StartsWatches bool   `protobuf:"varint,13,opt,name=starts_watches,json=startsWatches,proto3" json:"starts_watches,omitempty"` // With max_wait_ms: the request has subscriptions, or the first reads of watches (H3).
+	FetchesKeys   bool   `protobuf:"varint,14,opt,name=fetches_keys,json=fetchesKeys,proto3" json:"fetches_keys,omitempty"`       // The reads of REQUEST_CLASS_WRITE precede no write, but a decryption or a login (F3).
 	// For each read that asks for a MissingKey: its index in one byte, and an exchange.HeldKeys as two varints.
 	HeldKeys      []byte `protobuf:"bytes,20,opt,name=held_keys,json=heldKeys,proto3" json:"held_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1093,6 +1094,13 @@ func (x *HostRequest) GetMaxWaitMs() uint32 {
 func (x *HostRequest) GetStartsWatches() bool {
 	if x != nil {
 		return x.StartsWatches
+	}
+	return false
+}
+
+func (x *HostRequest) GetFetchesKeys() bool {
+	if x != nil {
+		return x.FetchesKeys
 	}
 	return false
 }
@@ -1917,7 +1925,7 @@ const file_heptad_v1_exchange_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\v2\x12.heptad.v1.RefusalR\arefusal\"'\n" +
 	"\n" +
 	"MemberLoad\x12\x19\n" +
-	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"\x8a\x03\n" +
+	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\"\xad\x03\n" +
 	"\vHostRequest\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x18\n" +
 	"\amembers\x18\x02 \x01(\x04R\amembers\x12 \n" +
@@ -1929,7 +1937,8 @@ const file_heptad_v1_exchange_proto_rawDesc = "" +
 	"\x14asks_for_all_results\x18\a \x01(\bR\x11asksForAllResults\x12#\n" +
 	"\ris_repetition\x18\b \x01(\bR\fisRepetition\x12\x1e\n" +
 	"\vmax_wait_ms\x18\f \x01(\rR\tmaxWaitMs\x12%\n" +
-	"\x0estarts_watches\x18\r \x01(\bR\rstartsWatches\x12\x1b\n" +
+	"\x0estarts_watches\x18\r \x01(\bR\rstartsWatches\x12!\n" +
+	"\ffetches_keys\x18\x0e \x01(\bR\vfetchesKeys\x12\x1b\n" +
 	"\theld_keys\x18\x14 \x01(\fR\bheldKeys\"'\n" +
 	"\rRequestQueued\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\"w\n" +

@@ -334,6 +334,7 @@ func (m *HostRequest) CloneVT() *HostRequest {
 	r.IsRepetition = m.IsRepetition
 	r.MaxWaitMs = m.MaxWaitMs
 	r.StartsWatches = m.StartsWatches
+	r.FetchesKeys = m.FetchesKeys
 	if rhs := m.Content; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1109,6 +1110,9 @@ func (this *HostRequest) EqualVT(that *HostRequest) bool {
 		return false
 	}
 	if this.StartsWatches != that.StartsWatches {
+		return false
+	}
+	if this.FetchesKeys != that.FetchesKeys {
 		return false
 	}
 	if string(this.HeldKeys) != string(that.HeldKeys) {
@@ -2230,6 +2234,16 @@ func (m *HostRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.FetchesKeys {
+		i--
+		if m.FetchesKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.StartsWatches {
 		i--
 		if m.StartsWatches {
@@ -3260,6 +3274,9 @@ func (m *HostRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWaitMs))
 	}
 	if m.StartsWatches {
+		n += 2
+	}
+	if m.FetchesKeys {
 		n += 2
 	}
 	l = len(m.HeldKeys)
@@ -5867,6 +5884,26 @@ func (m *HostRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartsWatches = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FetchesKeys = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldKeys", wireType)
@@ -9820,6 +9857,26 @@ func (m *HostRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StartsWatches = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FetchesKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FetchesKeys = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HeldKeys", wireType)

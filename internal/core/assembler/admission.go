@@ -14,6 +14,8 @@ const (
 	// times the class's target delay.
 	maxBurstWait       = 250 * time.Millisecond
 	overloadWaitFactor = 3
+	// keyCheckLifetime is how long a key check lets a write of its host skip the queue.
+	keyCheckLifetime = time.Second
 	// maxLinkBacklogBytes is the unsent data at which a link takes no further request. Bulk ones stop at half of it.
 	maxLinkBacklogBytes = 8 << 20
 	// maxHostBacklogBytes is the unsent data at which a host's requests are refused.
@@ -45,19 +47,21 @@ type admission struct {
 	retainedBytes int
 }
 
-// queueIndex is a class, or repeatedReads.
+// queueIndex is a class, or the repeated reads of one.
 type queueIndex int
 
 const (
-	repeatedReads = queueIndex(classCount)
-	queueCount    = classCount + 1
+	repeatedReads     = queueIndex(classCount)
+	repeatedKeyChecks = repeatedReads + 1
+	queueCount        = classCount + 2
 )
 
 type classQueue struct {
 	root         fairqueue.Flow[*request]
 	requestCount int
-	// busyTime is when the queue stopped being empty.
-	busyTime instant
+	// busyTime is when the queue stopped being empty. Until calmTime, which follows a refusal, it does not count as empty,
+	// because throttled hosts exceed the capacity by so little that it often is.
+	busyTime, calmTime instant
 }
 
 // flowKey names a company's flow, with an account that account's, and with a route also that host's.
@@ -103,11 +107,11 @@ func (r *request) chargeBytes(byteCount int) {
 func (r *request) admit() {
 	g := r.gateway
 	queue := &g.admission.queues[r.queue]
-	if (queue.root.IsEmpty() && r.hasRoom((*window).hasRoom)) || r.canOvertake() {
+	if (queue.root.IsEmpty() && r.hasRoom((*window).hasRoom)) || r.followsKeyCheck() || r.canOvertake() {
 		r.start()
 		return
 	}
-	if queue.root.IsEmpty() {
+	if queue.root.IsEmpty() && g.now >= queue.calmTime {
 		queue.busyTime = g.now
 	}
 	r.host.queuedCounts[r.queue]++
@@ -121,6 +125,32 @@ func (r *request) admit() {
 	r.flow.PushEntry(&r.queueEntry)
 	r.startWaiting()
 	r.waitForRoom()
+}
+
+func (r *request) isSmallWrite() bool { return r.kind == writeRequest && r.class == smallWrites }
+
+// followsKeyCheck reports a write that skips the queue, because its key check has had a turn there. So a put is shed
+// once, while it can have had no effect.
+func (r *request) followsKeyCheck() bool {
+	fitsWindow := func(w *window) bool { return float64(w.openCost) < 2*w.size }
+	return r.isSmallWrite() && r.host.getCheckedCost() > 0 && r.hasRoom(fitsWindow)
+}
+
+// getCheckedCost returns by how much the host's recent key checks exceed its writes.
+func (h *Host) getCheckedCost() int {
+	if h.gateway.now-h.keyCheckTime > keyCheckLifetime {
+		return 0
+	}
+	return h.checkedCost
+}
+
+// updateCheckedCost takes an admitted request.
+func (r *request) updateCheckedCost() {
+	if h := r.host; r.isSmallWrite() {
+		h.checkedCost = max(0, h.checkedCost-r.cost)
+	} else if r.kind == readRequest && r.class == smallWrites {
+		h.checkedCost, h.keyCheckTime = min(h.getCheckedCost()+r.cost, wire.MaxFrameLength), r.gateway.now
+	}
 }
 
 func (g *Gateway) findOrAddFlow(key flowKey, parent *flow) *flow {
@@ -155,12 +185,16 @@ func (r *request) leaveQueue() {
 func (r *request) waitForRoom() {
 	g := r.gateway
 	overloadTime := g.admission.queues[r.queue].busyTime + maxBurstWait
+	if r.isSmallWrite() { // Its host could not report a refusal as definite.
+		overloadTime = r.arrivalTime + maxBurstWait
+	}
 	refusalTime := max(overloadTime, r.arrivalTime+max(r.maxWait, overloadWaitFactor*targetDelays[r.class]))
 	if g.now < refusalTime && !r.host.isClosed() {
 		g.requests.wakeAt(r, min(refusalTime, r.reportWaiting()))
 		return
 	}
-	if g.admission.findSpare(r.queue) == nil {
+	if g.admission.findSpare(r.queue) == nil && !r.host.isClosed() {
+		g.admission.queues[r.queue].calmTime = g.now + calmPeriod
 		for member := range g.statistics.LinkedMembers.All() {
 			g.links[member].windows[r.class].recordRefusal(g.now)
 		}

@@ -300,7 +300,7 @@ func TestF3LaterRoundsNeedNoRoom(t *testing.T) {
 
 func TestF3RepetitionsAndBulkRequestsGetOnlyTheSpareCapacity(t *testing.T) {
 	t.Parallel()
-	for _, class := range []wire.RequestClass{wire.RequestClass_REQUEST_CLASS_READ, wire.RequestClass_REQUEST_CLASS_BULK} {
+	for _, class := range []wire.RequestClass{smallReads, smallWrites, wire.RequestClass_REQUEST_CLASS_BULK} {
 		f := newFleet(t)
 		var firstCopies, others []*sentRequest
 		for index := range 3000 {

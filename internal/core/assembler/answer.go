@@ -48,6 +48,9 @@ func (r *request) recordFirstAnswer(l *link, answer *wire.AnswerRow) {
 	case wire.Rejection_REJECTION_NONE:
 		r.accepting.Add(member)
 		queueDelay = max(queueDelay, r.estimateNetworkQueue(l, latency))
+		if r.isSmallWrite() && len(answer.Statements) > 0 {
+			queueDelay = l.windows[r.class].estimateWriteDelay(r.cost, latency, queueDelay)
+		}
 		l.windows[r.class].recordAnswer(g.now, r.cost, latency, queueDelay)
 	case wire.Rejection_REJECTION_OVERLOADED:
 		l.windows[r.class].recordRejection(g.now, r.cost)

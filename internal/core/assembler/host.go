@@ -29,6 +29,9 @@ type Host struct {
 	openRequestCount, waitingRequestCount int
 	// queuedCounts has, for each queue, the open requests that wait for room.
 	queuedCounts [queueCount]uint8
+	// checkedCost is that of the key checks that no write has followed yet. The last was admitted at keyCheckTime.
+	checkedCost  int
+	keyCheckTime instant
 	// reportedLinks is the last wire.Reachability that the host was sent.
 	reportedLinks quorum.MemberSet
 	isDue         bool

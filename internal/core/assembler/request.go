@@ -141,11 +141,15 @@ func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.Re
 	r.quorumSize, r.wantsAllResults, r.share = int(header.QuorumSize), header.AsksForAllResults, h.share
 	if content.MinSequence != 0 && r.class != wire.RequestClass_REQUEST_CLASS_BULK {
 		r.class = classWaiting
+	} else if header.FetchesKeys && r.class == smallWrites && readCount > 0 {
+		r.class = classKeyFetches
 	}
 	r.isRepetition = header.IsRepetition
 	r.applyWaitLimit(header, content)
 	if r.queue = queueIndex(r.class); r.isRepetition && r.class == wire.RequestClass_REQUEST_CLASS_READ {
 		r.queue = repeatedReads
+	} else if r.isRepetition && r.class == smallWrites && readCount > 0 {
+		r.queue = repeatedKeyChecks
 	}
 	r.isPlain = r.class == wire.RequestClass_REQUEST_CLASS_READ && readCount > 0
 	r.isSkippable = readCount > 0 && len(content.Control) == 0

@@ -42,6 +42,7 @@ func (r *request) start() {
 	g := r.gateway
 	ranking := g.getRanking()
 	g.admission.recordStart(r)
+	r.updateCheckedCost()
 	exemptCost := r.getExemptCost()
 	r.setOpenCost(r.cost)
 	r.state, r.startTime, r.endTime = open, g.now, g.now+readLifetime

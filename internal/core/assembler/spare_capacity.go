@@ -45,7 +45,7 @@ type spareCapacity struct {
 // findSpare returns the limit of a queue, or nil if it has none.
 func (a *admission) findSpare(queue queueIndex) *spareCapacity {
 	switch queue {
-	case repeatedReads, queueIndex(wire.RequestClass_REQUEST_CLASS_BULK):
+	case repeatedReads, repeatedKeyChecks, queueIndex(wire.RequestClass_REQUEST_CLASS_BULK):
 		return &a.spare
 	case queueIndex(classFirstReads):
 		return &a.firstReadSpare
@@ -116,7 +116,11 @@ func (a *admission) recordStart(r *request) {
 	}
 }
 
-const smallReads = wire.RequestClass_REQUEST_CLASS_READ
+const (
+	smallReads = wire.RequestClass_REQUEST_CLASS_READ
+	// smallWrites also has the key checks that precede them.
+	smallWrites = wire.RequestClass_REQUEST_CLASS_WRITE
+)
 
 // isOverloaded reports that small reads wait for room.
 func (g *Gateway) isOverloaded() bool { return !g.admission.queues[smallReads].root.IsEmpty() }

@@ -21,6 +21,10 @@ const (
 	// Windows are in units of cost, of which a small read has one.
 	minCalmWindow      = 1024
 	minCongestedWindow = 16
+	// Writes wait in consensus, which no member reports. So their latency counts as queueing delay where it exceeds
+	// the shortest by writeLatencyMargin. A window of writes holds few, because they take long.
+	writeLatencyMargin = 100 * time.Millisecond
+	minWriteWindow     = 4
 	// maxTransitTime bounds the time outside the member's queue for which a window has room.
 	maxTransitTime = time.Second
 )
@@ -33,7 +37,9 @@ const (
 	// control with subscriptions. A fleet's start is long, and must delay neither lists nor repairs (H3).
 	classFirstReads    = classWaiting + 1
 	classSubscriptions = classWaiting + 2
-	classCount         = exchange.ClassCount + 3
+	// classKeyFetches replaces the class of the reads that fetch data keys or admit logins, which no write follows.
+	classKeyFetches = classWaiting + 3
+	classCount      = exchange.ClassCount + 4
 )
 
 // isBulkClass reports a class whose requests the members take for REQUEST_CLASS_BULK.
@@ -44,6 +50,7 @@ func isBulkClass(class wire.RequestClass) bool {
 // targetDelays is the queueing delay at a member that an overload settles at, by class.
 var targetDelays = [classCount]time.Duration{
 	classWaiting:                               10 * time.Millisecond,
+	classKeyFetches:                            30 * time.Millisecond,
 	classFirstReads:                            30 * time.Millisecond,
 	classSubscriptions:                         100 * time.Millisecond,
 	wire.RequestClass_REQUEST_CLASS_READ:       10 * time.Millisecond,
@@ -57,9 +64,12 @@ var targetDelays = [classCount]time.Duration{
 // the rate at which the member answers, times the rows' time in transit plus the target delay. By Little's law, the
 // member's queue then has that delay.
 type window struct {
-	targetDelay time.Duration
-	size        float64
-	openCost    int
+	targetDelay   time.Duration
+	size, minSize float64
+	openCost      int
+	// minWriteLatency is that of the last write that had at most twice minSize of cost beside it, or of a faster one
+	// since.
+	minWriteLatency time.Duration
 	// calmTime is calmPeriod after the last congested interval, or a refusal since.
 	calmTime instant
 	// saturationEndTime is in the future while the last interval shows a saturation.
@@ -70,13 +80,22 @@ type window struct {
 	answeredCost int
 	// promptCost is the part of answeredCost that has waited for less than minSaturatedDelay.
 	promptCost int
-	minDelay   time.Duration
+	// minWriteDelay replaces minDelay unless it is never. Key checks do not wait behind writes, so their delay would hide
+	// any backlog of those.
+	minDelay, minWriteDelay time.Duration
 	// transitSum adds each answer's cost times its seconds outside the member's queue.
 	transitSum float64
 }
 
 func newWindow(class wire.RequestClass, now instant) window {
-	return window{targetDelay: targetDelays[class], size: minCalmWindow, startTime: now, minDelay: never}
+	w := window{
+		targetDelay: targetDelays[class], size: minCalmWindow, minSize: minCongestedWindow, startTime: now,
+		minDelay: never, minWriteDelay: never, minWriteLatency: never,
+	}
+	if class == smallWrites {
+		w.minSize = minWriteWindow
+	}
+	return w
 }
 
 func (w *window) hasRoom() bool { return float64(w.openCost) < w.size }
@@ -94,6 +113,17 @@ func (w *window) recordAnswer(now instant, cost int, latency, queueDelay time.Du
 	w.minDelay = min(w.minDelay, queueDelay)
 	w.transitSum += float64(cost) * min(max(0, latency-queueDelay), maxTransitTime).Seconds()
 	w.finishInterval(now)
+}
+
+// estimateWriteDelay takes what recordAnswer does for a small write, and returns the write's whole queueing delay.
+func (w *window) estimateWriteDelay(cost int, latency, queueDelay time.Duration) time.Duration {
+	// A delay that so few writes have is no queue of theirs, and a smaller window would not shorten it.
+	if latency-queueDelay < w.minWriteLatency || float64(w.openCost-cost) <= 2*w.minSize {
+		w.minWriteLatency = latency - queueDelay
+	}
+	queueDelay = max(queueDelay, latency-w.minWriteLatency-writeLatencyMargin)
+	w.minWriteDelay = min(w.minWriteDelay, queueDelay)
+	return queueDelay
 }
 
 // recordRejection takes a row that the member has dropped for its load. That adds nothing to its rate.
@@ -115,17 +145,21 @@ func (w *window) finishInterval(now instant) {
 			w.saturationEndTime = now + 2*windowInterval
 		}
 		w.resize(now)
-		w.startTime, w.answeredCost, w.promptCost, w.minDelay, w.transitSum = now, 0, 0, never, 0
+		w.startTime, w.answeredCost, w.promptCost, w.transitSum = now, 0, 0, 0
+		w.minDelay, w.minWriteDelay = never, never
 	}
 }
 
 func (w *window) resize(now instant) {
 	neededSize := (w.transitSum + float64(w.answeredCost)*w.targetDelay.Seconds()) / (now - w.startTime).Seconds()
 	hasStalled := now-w.startTime >= 2*windowInterval // Its rate says nothing about the member's capacity.
+	if w.minWriteDelay != never {
+		w.minDelay = w.minWriteDelay
+	}
 	switch {
 	case w.minDelay > w.targetDelay && hasStalled:
 	case w.minDelay > w.targetDelay:
-		w.size, w.calmTime = max(minCongestedWindow, neededSize), now+calmPeriod
+		w.size, w.calmTime = max(w.minSize, neededSize), now+calmPeriod
 	case now < w.calmTime:
 		w.size = max(congestedHeadroom*neededSize, w.size)
 	default:

@@ -17,6 +17,10 @@ const (
 	// writeAllowance is added for a write, and workAllowance for proofs, calls and bulk requests.
 	writeAllowance = 200 * time.Millisecond
 	workAllowance  = 400 * time.Millisecond
+	// A gateway is probed once a write of up to maxProbedWriteBytes has had no answer for writeProbeDelay. That exceeds
+	// a write's duration on four sites, and its time at the minimum rate.
+	writeProbeDelay     = 150 * time.Millisecond
+	maxProbedWriteBytes = 16 << 10
 	// timePerByte is the minimum rate, 128 KiB per second.
 	timePerByte = time.Second >> 17
 	// A batch is given up after minBatchLifetime, or twice that for writes, plus twice the lane's last duration up to
@@ -118,6 +122,9 @@ func (h *Host) startTimers(b *batch) {
 	b.state, b.startTime = batchSent, h.now
 	b.deadline, b.expiryTime = h.now.Add(b.timeout), h.now.Add(lifetime+2*transferTime)
 	h.scheduleDeadline(b.deadline)
+	if b.attempt != nil {
+		h.scheduleDeadline(h.now.Add(writeProbeDelay))
+	}
 }
 
 // HandleProgress reports that byteCount further bytes of a long message have arrived on connection. They extend the
@@ -209,6 +216,9 @@ func (h *Host) advanceSentBatch(b *batch) {
 		h.expireBatch(b)
 		return
 	}
+	if b.state == batchSent && h.isGatewayHung(b) {
+		b.deadline = h.now
+	}
 	if b.state == batchSent && h.isDue(b.deadline) {
 		b.state = batchOverdue
 		h.countLateOperations(b)
@@ -221,6 +231,16 @@ func (h *Host) advanceSentBatch(b *batch) {
 			h.failBatch(b)
 		}
 	}
+}
+
+// isGatewayHung probes a gateway that has sent nothing since a small write, and reports whether it has missed the
+// minimum timeout. The write's longer timeout is for the members, which a probe does not reach.
+func (h *Host) isGatewayHung(b *batch) bool {
+	connection := b.original.connection
+	if b.attempt == nil || b.original.byteCount > maxProbedWriteBytes || connection.receiveTime.After(b.startTime) {
+		return false
+	}
+	return h.isProbeOverdue(connection, b.startTime.Add(writeProbeDelay), minTimeout)
 }
 
 // awaitsCopy reports a repetition that stays open for the budget's next grants. A gateway that ends every request could
@@ -267,6 +287,9 @@ func (h *Host) expireBatch(b *batch) {
 // failBatch has the open operations wait for the budget.
 func (h *Host) failBatch(b *batch) {
 	b.lane.isDraining = false
+	if !b.isRepetition && (b.original.isRefused() || b.original.wasShed) {
+		b.lane.load.throttleEndTime = h.now.Add(throttleDuration)
+	}
 	if b.attempt == nil {
 		h.applyReadRefusals(b, &b.original, true)
 	}
@@ -315,7 +338,9 @@ func (h *Host) leaveWindow(b *batch) {
 	if b.isInWindow {
 		b.isInWindow = false
 		b.lane.batchCount--
-		b.lane.load.recordDepartures(h.now, h.now.Sub(b.startTime), len(b.operations))
+		if b.hasProgress {
+			b.lane.load.recordDecisions(h.now, h.now.Sub(b.startTime), len(b.operations))
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (h *Host) StartCalls(now time.Time, session *Session, control *wire.Request
 	for _, call := range group {
 		call.call = call
 		h.startOperation(&call.Operation, session, b.lane)
-		b.addOperation(&call.Operation, 0)
+		h.addOperation(b, &call.Operation, 0)
 	}
 	h.budget.recordFirstCopy()
 	if control.WatchCheck != nil {

@@ -72,6 +72,8 @@ type gateway struct {
 	// index is in gatewaySet.candidates.
 	index   int
 	penalty penalty
+	// releaseTime, unless it is zero, ends the penalty early once the host is served without refusals again.
+	releaseTime time.Time
 	// dialTime is that of the last dial. lastErr is why the last connection has ended, until the next is established.
 	dialTime time.Time
 	lastErr  error
@@ -126,8 +128,9 @@ type Connection struct {
 	// epochs holds the last records received, newest first.
 	epochs [wire.RetainedEpochCount]*membership.Epoch
 
-	// hasFailed is set for a standby that is to be replaced.
-	hasFailed, wasSampled bool
+	// hasFailed is set for a standby that is to be replaced, and hasFailedAlone if the current gateway had no such
+	// failure.
+	hasFailed, hasFailedAlone, wasSampled bool
 	// isAnnounced is set once a request has asked a quorum of members that have a session.
 	isAnnounced bool
 	// firstCopyRefusalTime is when it last refused a batch that was no repetition.
@@ -268,15 +271,22 @@ func (h *Host) probeGateways() {
 
 // probeConnection asks a quiet gateway which members it reaches, and reports whether that answer is overdue.
 func (h *Host) probeConnection(connection *Connection) (isSilent bool) {
-	if !connection.probeTime.After(connection.receiveTime) {
-		if !h.isDue(connection.receiveTime.Add(standbyDialTimeout)) {
+	return h.isProbeOverdue(connection, connection.receiveTime.Add(standbyDialTimeout), standbyDialTimeout)
+}
+
+// isProbeOverdue sends a probe at sendTime unless one is unanswered, and reports whether that has taken timeout.
+func (h *Host) isProbeOverdue(connection *Connection, sendTime time.Time, timeout time.Duration) bool {
+	if !connection.awaitsProbeAnswer() {
+		if !h.isDue(sendTime) {
 			return false
 		}
 		connection.probeTime = h.now
 		connection.outbox.Add(exchange.KindReachability, exchange.Bytes(nil))
 	}
-	return h.isDue(connection.probeTime.Add(standbyDialTimeout))
+	return h.isDue(connection.probeTime.Add(timeout))
 }
+
+func (c *Connection) awaitsProbeAnswer() bool { return c.probeTime.After(c.receiveTime) }
 
 func (h *Host) isConnectionLost(connection *Connection) bool {
 	return h.probeConnection(connection) && h.isDue(connection.probeTime.Add(lostConnectionDelay))
@@ -332,6 +342,9 @@ func (h *Host) replaceStandbyIfDue(isNeeded bool) {
 		if h.isDue(g.rotationTime.Add(g.rotationDelay)) {
 			g.rotationTime, g.rotationDelay = h.now, min(max(minRotationDelay, 2*g.rotationDelay), maxRotationDelay)
 			h.abandonConnection(standby, errStandbyFailed, minLoserPenalty)
+			if !standby.hasFailedAlone {
+				standby.gateway.releaseTime = h.now.Add(time.Duration(standby.gateway.penalty.factor) * minFailurePenalty)
+			}
 		}
 		return
 	}
@@ -339,9 +352,23 @@ func (h *Host) replaceStandbyIfDue(isNeeded bool) {
 		return
 	}
 	g.reviewTime = h.now.Add(minFailurePenalty)
+	h.releaseGateways()
 	best := h.selectGateway()
 	if best != nil && !best.penalty.isInForce(h.now) && h.getRank(best) < h.getRank(standby.gateway) {
 		h.closeConnection(standby)
+	}
+}
+
+// releaseGateways ends the penalties of standbys that have failed together with the current gateway, once that serves
+// the host again. The cause was probably the cluster, and another company's gateway is a worse standby.
+func (h *Host) releaseGateways() {
+	isQueued := func(current *lane) bool { return !current.wait.startTime.IsZero() }
+	isServed := h.gateways.rotationDelay == 0 && h.now.Sub(h.budget.refusalTime) > maxExcusedDuration &&
+		!slices.ContainsFunc(h.lanes, isQueued)
+	for _, candidate := range h.gateways.candidates {
+		if isServed && !candidate.releaseTime.IsZero() && h.now.After(candidate.releaseTime) {
+			candidate.releaseTime, candidate.penalty.endTime = time.Time{}, h.now
+		}
 	}
 }
 
@@ -407,7 +434,7 @@ func (h *Host) handleReachability(connection *Connection, linked quorum.MemberSe
 
 // abandonConnection closes a connection, and avoids its gateway for a while.
 func (h *Host) abandonConnection(connection *Connection, cause error, minPenalty time.Duration) {
-	connection.gateway.lastErr = cause
+	connection.gateway.lastErr, connection.gateway.releaseTime = cause, time.Time{}
 	connection.gateway.penalty.impose(h.now, minPenalty)
 	h.closeConnection(connection)
 }
@@ -444,7 +471,7 @@ func (h *Host) swapGateways() {
 		g.current.hintingMembers, g.current.withheldMembers = 0, 0
 	}
 	for _, current := range h.lanes {
-		current.duration, current.minDuration = 0, 0
+		current.duration, current.minDuration, current.load.throttleEndTime = 0, 0, time.Time{}
 		current.wait.end()
 	}
 	for _, b := range h.batches {

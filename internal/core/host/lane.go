@@ -16,8 +16,11 @@ const (
 	// commands are the writes that change access or membership. They are never refused.
 	commands laneKind = iota
 	gets
-	// keyChecks confirm and fetch data keys (S3, S4), and admit logins.
+	// keyChecks precede puts (S4).
 	keyChecks
+	// keyFetches are for data keys (S3) and logins. Other operations wait for them, so no overload of writes may shed
+	// them.
+	keyFetches
 	// watchReads are those of running watches. Members may hold them for a block, so they share no request with gets.
 	watchReads
 	// firstReads start new watches (H3).
@@ -40,6 +43,7 @@ var laneLimits = [laneKindCount]struct {
 	commands:      {wire.RequestClass_REQUEST_CLASS_WRITE, 8, 8},
 	gets:          {wire.RequestClass_REQUEST_CLASS_READ, 2, 16},
 	keyChecks:     {wire.RequestClass_REQUEST_CLASS_WRITE, 2, 16},
+	keyFetches:    {wire.RequestClass_REQUEST_CLASS_WRITE, 2, 16},
 	watchReads:    {wire.RequestClass_REQUEST_CLASS_READ, 4, 4},
 	firstReads:    {wire.RequestClass_REQUEST_CLASS_BULK, 2, 2},
 	bulkReads:     {wire.RequestClass_REQUEST_CLASS_BULK, 4, 4},
@@ -128,7 +132,7 @@ func (h *Host) dispatchLanes() {
 		if !current.deferred.IsEmpty() {
 			h.advanceDeferred(current)
 		}
-		for canSend && !current.queue.IsEmpty() && h.hasRoom(current) {
+		for canSend && !current.queue.IsEmpty() && h.hasRoom(current) && h.peekOperation(current, &current.queue) != nil {
 			h.startBatch(current, &current.queue)
 		}
 		if !canSend || !current.awaitsRepetition() {
@@ -210,6 +214,8 @@ func (h *Host) peekOperation(current *lane, source *operationFlow) *Operation {
 			next.wasDeferred = true
 			next.moveToBack(&current.deferred)
 			h.scheduleDeadline(h.now)
+		case h.lacksCredit(next):
+			return nil
 		default:
 			return next
 		}
@@ -218,7 +224,8 @@ func (h *Host) peekOperation(current *lane, source *operationFlow) *Operation {
 }
 
 // addOperation moves an operation into a batch, and charges its session.
-func (b *batch) addOperation(o *Operation, byteCount int) {
+func (h *Host) addOperation(b *batch, o *Operation, byteCount int) {
+	h.spendCredit(o)
 	if o.flow != nil {
 		o.flow.Charge(int64(byteCount + operationOverheadBytes))
 	}

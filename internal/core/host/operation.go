@@ -51,7 +51,7 @@ func (h *Host) startOperation(o *Operation, session *Session, target *lane) {
 // queueOperation starts an operation that shares a request with those that wait beside it.
 func (h *Host) queueOperation(o *Operation, session *Session, target *lane) {
 	h.startOperation(o, session, target)
-	target.load.balance += arrivalWeight
+	target.load.arrivalCount++
 	o.moveToBack(o.getSessionFlow())
 }
 

@@ -16,10 +16,15 @@ import (
 
 // refuseRequests has every gateway refuse a share of the requests, as late as a gateway may.
 func (f *fixture) refuseRequests(share float64) {
+	f.refuseSelected(func(_ sentRequest, draw float64) bool { return draw < share })
+}
+
+// refuseSelected passes isSelected a random number below 1.
+func (f *fixture) refuseSelected(isSelected func(sent sentRequest, draw float64) bool) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, g := range f.gateways {
 		g.fromHost = func(kind exchange.Kind, payload []byte) bool {
-			if kind != exchange.KindRequest || random.Float64() >= share {
+			if kind != exchange.KindRequest || !isSelected(decodeRequest(payload), random.Float64()) {
 				return true
 			}
 			end := &wire.RequestEnd{Number: decodeRequest(payload).content.Number, Reason: wire.EndReason_END_REASON_OVERLOADED}
@@ -40,6 +45,7 @@ func TestF2OverloadCausesFewMessagesAndEndsWithItsCause(t *testing.T) {
 
 		f.refuseRequests(0)
 		f.requests = nil
+		gets = append(gets, f.startGets(getInterval, 1200*ms)...) // The throttle outlasts the last refusal (F6).
 		require.Less(t, f.requireSuccess(f.startGets(getInterval, 3*time.Second)...), 41*ms)
 		for _, get := range gets {
 			require.True(t, get.isDone)
@@ -51,7 +57,7 @@ func TestF2OverloadCausesFewMessagesAndEndsWithItsCause(t *testing.T) {
 			readCount, _ := exchange.CountReads(sent.content.Reads)
 			return readCount > 1 && !sent.IsRepetition
 		}), "the backlog must not compete with new reads")
-		f.requireSuccess(gets...)
+		f.requireSuccess(slices.DeleteFunc(gets, isRefused)...) // F6 refuses some of those that were never sent.
 		f.requireNoGatewayChange()
 		require.EqualValues(t, 2, f.host.GetCounters().DialCount)
 	}

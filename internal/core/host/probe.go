@@ -45,7 +45,7 @@ func (h *Host) StartProbe(now time.Time, session *Session, probe *Probe) {
 	h.leaveWindow(b) // It waits for the slowest member.
 	b.probe = &probeTally{probe: probe, statements: make([]probeStatement, wire.MaxMemberCount)}
 	h.startOperation(&probe.Operation, session, b.lane)
-	b.addOperation(&probe.Operation, 0)
+	h.addOperation(b, &probe.Operation, 0)
 	h.budget.recordFirstCopy()
 }
 

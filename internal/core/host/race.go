@@ -147,7 +147,7 @@ func (h *Host) judgeRace(b *batch) {
 	}
 	// After a stall of the members both are decided together, in either order.
 	gracePeriod := h.getBaseTimeout() / 4
-	if b.attempt != nil {
+	if b.attempt != nil && !b.original.connection.awaitsProbeAnswer() {
 		gracePeriod = h.getBaseTimeout()
 	}
 	if !h.isDue(b.race.decisionTime.Add(gracePeriod)) || !h.isDue(b.startTime.Add(2*duration+winMargin)) {
@@ -214,7 +214,7 @@ func (h *Host) judgePendingCopy(b *batch) {
 		isOverload = isServed || h.now.Sub(b.lane.decisionTime) < maxExcusedDuration
 	}
 	if isNeeded && !isOverload && !b.isSingleCall() {
-		b.spare.connection.hasFailed = true
+		b.spare.connection.hasFailed, b.spare.connection.hasFailedAlone = true, b.hasProgress && !b.spare.isRefused()
 		h.postponeStarvation(b)
 	}
 }

@@ -61,8 +61,10 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	case !query.IsPrerequisite():
 	case waitingGets.queuedCount > 0 && waitingGets.batchCount < laneLimits[gets].promptCount: // They are about to leave.
 		kind = gets
-	default:
+	case query.GetDataKeyStatus() != nil:
 		kind = keyChecks
+	default:
+		kind = keyFetches
 	}
 	h.statistics.ReadCount++
 	// A read of the membership precedes the revocation of a signing key.
@@ -83,7 +85,7 @@ func (h *Host) fillReadBatch(b *batch, source *operationFlow, first *Operation) 
 		if canProve := proofs.addSession(h, next.session); next != first && (!canProve || totalBytes > fullReadBytes) {
 			break
 		}
-		b.addOperation(next, byteCount)
+		h.addOperation(b, next, byteCount)
 	}
 }
 

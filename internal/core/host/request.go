@@ -105,7 +105,7 @@ func (h *Host) sendRequest(b *batch, r *request, connection *Connection) {
 	*r = request{connection: connection, members: h.selectMembers(b), epoch: h.epoch, sendTime: h.now, slots: r.slots[:0]}
 	e.content.Class, e.content.IsDelayed, e.content.AsksForLoad = laneLimits[b.lane.kind].class, b.isDelayed, r == &b.spare
 	e.request.QuorumSize, e.request.AsksForAllResults = uint32(h.members.GetQuorumSize()), b.probe != nil
-	e.request.IsRepetition = isRepeated
+	e.request.IsRepetition, e.request.FetchesKeys = isRepeated, b.lane.kind == keyFetches
 	h.proveSessions(e, b, r.members, false)
 	if isRepeated || b.control != nil || b.probe != nil { // The answer may depend on any of the members.
 		h.proveSessions(e, b, r.members, true)

@@ -46,7 +46,7 @@ func (h *Host) refuseWaitingWrites(write *writeframe.Write) {
 func (h *Host) fillWriteBatch(b *batch, source *operationFlow, first *Operation) {
 	var frame writeframe.Builder
 	for next := first; next != nil && frame.AddWrite(h.now, &next.write.Write); next = h.peekOperation(b.lane, source) {
-		b.addOperation(next, len(next.write.Transaction))
+		h.addOperation(b, next, len(next.write.Transaction))
 		if frame.IsFull() {
 			break
 		}

@@ -48,7 +48,7 @@ func TestF1PausedPrimaryStallsHostsOfItsEmbeddedGatewayBriefly(t *testing.T) {
 	s := startClusterWithOptions(t, options)
 	s.scheduleAfter(50*time.Millisecond, func() { s.Pause(0) })
 	longest := measureLongestWrite(t, s, 300*time.Millisecond)
-	require.Less(t, longest, 800*time.Millisecond)
+	require.Less(t, longest, 350*time.Millisecond)
 	knownbugtest.ExpectFailure(t, `is not less than "150ms"`, func(t require.TestingT) {
 		require.Less(t, longest, 150*time.Millisecond)
 	})

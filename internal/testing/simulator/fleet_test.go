@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -37,13 +38,13 @@ type fleet struct {
 	members []*fleetHost
 	// getRate is the number of gets per second.
 	getRate int
+	// refusedCount covers the reads that have ended with hostapi.ErrOverloaded.
+	refusedCount int
 	// gets and puts are in the order of their start.
 	gets, puts                         []*timedRequest
 	fetchCount, checkedRevocationCount int
 	// onTimeReadCount also covers key checks, fetches and the reads of watches.
 	onTimeReadCount int
-	// staleKeyTimes has, for each writer, when a put of it last had to start again with another data key.
-	staleKeyTimes map[*client]time.Duration
 }
 
 type timedRequest struct {
@@ -100,7 +101,6 @@ func startFleetWithOptions(t *testing.T, size fleetSize, options Options) *fleet
 	options.CPUCosts.Read = time.Second / time.Duration(size.capacity)
 	options.Gateways.IsPerCompany, options.Gateways.Tick = true, 2*time.Millisecond
 	f := &fleet{Simulation: startLinkedCluster(t, options), getRate: size.getRate}
-	f.staleKeyTimes = map[*client]time.Duration{}
 	for _, owner := range f.companies {
 		f.addTenant(t, owner)
 	}
@@ -198,7 +198,6 @@ func (f *fleet) putKeys(writer *client, owner *tenant, onSaved func(), keys ...i
 			}
 			f.commitOperations(writer, func(result *wire.Result) {
 				if result.Code == wire.Code_CODE_STALE_DATA_KEY {
-					f.staleKeyTimes[writer] = f.now
 					f.putKeys(writer, owner, onSaved, keys...)
 					return
 				} else if result.Code != wire.Code_CODE_OK {
@@ -309,6 +308,9 @@ func (f *fleet) runRead(
 ) {
 	s, h, startTime := f.Simulation, sender.exchange, f.now
 	read.CallerDeadline, read.Owner = s.GetTime().Add(timeout), callbackOwner(func() {
+		if errors.Is(read.Err, hostapi.ErrOverloaded) {
+			f.refusedCount++
+		}
 		result := &wire.QueryResult{}
 		if read.Err != nil || result.UnmarshalVT(read.Result) != nil {
 			result = nil

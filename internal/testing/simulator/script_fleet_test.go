@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // fleetCounters are totals since the start of a fleet.
@@ -177,38 +175,13 @@ func (f *fleet) testKilledGateway(t *testing.T) {
 		return changeCount
 	}
 	otherChangeCount := countOtherChanges()
-	// A known issue: the preceding overload has left these hosts with another company's gateway, which may be distant.
-	isDiverted := map[*fleetHost]bool{}
-	recordGateway := func(member *fleetHost, connected *gatewayMachine) {
-		if member.tenant.machine == target.replica && connected != nil && connected.replica != target.replica {
-			isDiverted[member] = true
-		}
-	}
-	for _, member := range f.members {
-		for _, connected := range member.exchange.gateways {
-			recordGateway(member, connected)
-		}
-	}
-	knownbugtest.ExpectFailure(t, `Should be zero`, func(t require.TestingT) { require.Zero(t, len(isDiverted)) })
 	f.killGateway(target)
 	failover := f.runPhase(t, 2*time.Second)
-	for _, member := range f.members { // Some had no standby at that moment.
-		recordGateway(member, member.exchange.getCurrentGateway())
-	}
 	f.startGateway(target, nil)
 	require.NoError(t, f.RunFor(writeLimit))
 	t.Logf("failover: %v", failover)
-	require.Less(t, len(isDiverted), fleetHostCount/len(f.tenants)/5)
-	isFromDivertedHost := func(r *timedRequest) bool { return isDiverted[r.sender] }
-	gets := slices.DeleteFunc(slices.Clone(failover.listGets()), isFromDivertedHost)
-	require.EqualValues(t, 1, getOnTimeShare(gets, readLimit), "F1 violated: a get that started after the kill was late")
-	require.Greater(t, failover.getOnTimeShare(), 0.995)
-	for _, put := range slices.DeleteFunc(slices.Clone(failover.listPuts()), isFromDivertedHost) {
-		// A put that races with a revocation or another's new data key is two writes, and each must be on time.
-		secondStartTime := max(put.startTime, f.staleKeyTimes[put.sender.client])
-		require.NotZero(t, put.endTime)
-		require.LessOrEqual(t, max(secondStartTime-put.startTime, put.endTime-secondStartTime), writeLimit)
-	}
+	require.EqualValues(t, 1, failover.getOnTimeShare(), "F1 violated: a get that started after the kill was late")
+	require.EqualValues(t, 1, getOnTimeShare(failover.listPuts(), writeLimit))
 	require.Equal(t, otherChangeCount, countOtherChanges(), "F1 violated: a host of another company has moved")
 	require.Equal(t, failover.start.handshakeCount, failover.end.handshakeCount, "Q1 violated: the failover cost state")
 }
