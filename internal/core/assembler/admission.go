@@ -18,6 +18,9 @@ const (
 	keyCheckLifetime = time.Second
 	// maxLinkBacklogBytes is the unsent data at which a link takes no further request. Bulk ones stop at half of it.
 	maxLinkBacklogBytes = 8 << 20
+	// A link always takes a write behind minWriteBacklogBytes. No event says that it has sent them, so it is polled.
+	minWriteBacklogBytes = 32 << 10
+	backlogPollInterval  = time.Millisecond
 	// maxHostBacklogBytes is the unsent data at which a host's requests are refused.
 	maxHostBacklogBytes = 8 << 20
 	// maxRetainedBytes bounds the contents and results of all open requests, but for those that arrive for the admitted
@@ -212,6 +215,8 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 			if !r.hasRoom((*window).hasRoom) {
 				if spare := g.admission.findSpare(r.queue); spare != nil && spare.credit < 0 {
 					wakeTime = min(wakeTime, g.now+spare.getDelay())
+				} else if r.isMediumWrite() {
+					wakeTime = min(wakeTime, g.now+backlogPollInterval)
 				}
 				break
 			}
@@ -226,8 +231,16 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 // hasRoom does not look at whom the request names, so that none for a slow member can block its class.
 func (r *request) hasRoom(fitsWindow func(*window) bool) bool {
 	g := r.gateway
-	return r.hasSpareCapacity() &&
-		g.hasQuorumOfCreditors(func(l *link) bool { return fitsWindow(&l.windows[r.class]) && !l.isBacklogged(r.class) })
+	return r.hasSpareCapacity() && g.hasQuorumOfCreditors(func(l *link) bool {
+		hasLinkRoom := !l.isBacklogged(r.class) && (!r.isMediumWrite() || l.hasTimeForWrite(r.class))
+		return hasLinkRoom && fitsWindow(&l.windows[r.class])
+	})
+}
+
+// isMediumWrite reports a write of which a window's worth can fill a link for longer than the write's timeout. That of
+// a larger one includes the time of its bytes.
+func (r *request) isMediumWrite() bool {
+	return r.kind == writeRequest && len(r.content) > smallContentBytes && len(r.content) <= exchange.MaxSmallContentBytes
 }
 
 // hasQuorumOfCreditors reports whether isMatch holds for q creditors, or for all if there are fewer.

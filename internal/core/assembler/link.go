@@ -17,8 +17,35 @@ type link struct {
 	outbox  exchange.Outbox
 	windows [classCount]window
 	health  health
+	backlog linkBacklog
 	// epochs holds the latest records, newest first. It has room for those that have overtaken a bulk row.
 	epochs [2 * wire.RetainedEpochCount]*epochRecord
+}
+
+// linkBacklog measures how much a link sends while writes wait for it.
+type linkBacklog struct {
+	// addedBytes is the content of all rows so far. The marks are the part of it that was sent at markTime, and at the
+	// start of the interval before.
+	addedBytes, mark, previousMark int
+	markTime                       instant
+}
+
+// hasTimeForWrite reports that the link's unsent data is little, or at most what it has sent in the last one to two
+// windowIntervals. A write behind more would be repeated before its answer, and that only lengthens the queue.
+func (l *link) hasTimeForWrite(class wire.RequestClass) bool {
+	b, now := &l.backlog, l.gateway.now
+	queuedBytes := l.outbox.Sink.GetQueuedBytes() + l.outbox.GetByteCount()
+	if elapsed, sentBytes := now-b.markTime, b.addedBytes-queuedBytes; elapsed >= windowInterval {
+		if elapsed >= 2*windowInterval {
+			b.mark = sentBytes
+		}
+		b.previousMark, b.mark, b.markTime = b.mark, sentBytes, now
+	}
+	limit := max(minWriteBacklogBytes, b.addedBytes-queuedBytes-b.previousMark)
+	if !isBulkClass(class) { // Large writes have a longer queue, which must not starve the small ones.
+		limit += l.windows[wire.RequestClass_REQUEST_CLASS_BULK].openCost * bytesPerCost
+	}
+	return queuedBytes <= limit
 }
 
 type epochRecord struct {

@@ -138,6 +138,7 @@ func (r *request) sendRow(member int) {
 	state.rowCount++
 	row.Id, row.Route, row.Credential = r.id, r.host.route, r.getCredential(member)
 	l.outbox.Add(exchange.KindRequestRow, row)
+	l.backlog.addedBytes += len(row.Content)
 	g.statistics.RowCount++
 }
 

@@ -131,3 +131,24 @@ func TestF3RequestsWaitOnlyBrieflyAfterARefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestF3WriteWaitsBehindUnsentDataUnlessThatIsBulk(t *testing.T) {
+	for _, hasBulkRequest := range []bool{false, true} {
+		n := newWarmNetwork(t)
+		for _, member := range n.members {
+			if member.sink.queuedBytes = 1 << 20; hasBulkRequest {
+				n.gateway.links[member.index].windows[wire.RequestClass_REQUEST_CLASS_BULK].openCost = 1 << 20 / bytesPerCost
+			}
+		}
+		content := &wire.RequestContent{Class: smallWrites, Write: make([]byte, 2*smallContentBytes)}
+		write := n.addHost().send(content, &wire.HostRequest{})
+		if n.runFor(100 * ms); (write.latency != 0) != hasBulkRequest {
+			t.Fatalf("F3 violated: has_bulk_request=%t latency=%s", hasBulkRequest, write.latency)
+		}
+		for _, member := range n.members {
+			member.sink.queuedBytes = 0
+		}
+		n.runFor(100 * ms)
+		write.checkResult(t, "value 0", 145*ms)
+	}
+}

@@ -23,6 +23,10 @@ const (
 	maxProbedWriteBytes = 16 << 10
 	// timePerByte is the minimum rate, 128 KiB per second.
 	timePerByte = time.Second >> 17
+	// Once a write's copy has failed too, all gateways may share a slow link, which further copies would only fill. The
+	// lane's writes then get slowLinkFactor times that time, up to maxSlowTransferTime.
+	slowLinkFactor      = 16
+	maxSlowTransferTime = 8 * time.Second
 	// A batch is given up after minBatchLifetime, or twice that for writes, plus twice the lane's last duration up to
 	// maxExtraLifetime. That keeps answers from adding up over a long time (K6).
 	minBatchLifetime = time.Second
@@ -118,6 +122,9 @@ func (h *Host) startTimers(b *batch) {
 		byteCount = max(byteCount, b.original.connection.outbox.Sink.GetQueuedBytes())
 	}
 	transferTime := time.Duration(byteCount) * timePerByte
+	if b.lane.hasSlowLink {
+		transferTime = max(transferTime, min(slowLinkFactor*transferTime, maxSlowTransferTime))
+	}
 	b.timeout += transferTime
 	b.state, b.startTime = batchSent, h.now
 	b.deadline, b.expiryTime = h.now.Add(b.timeout), h.now.Add(lifetime+2*transferTime)

@@ -86,6 +86,8 @@ type lane struct {
 	copied *batch
 	// refusedCopyCount covers the time since decisionTime.
 	refusedCopyCount int
+	// hasSlowLink lasts from the failure of a write's copy until a write is decided within its usual timeout.
+	hasSlowLink bool
 
 	// sendTime is that of the last batch, and decisionTime that of the last verified quorum.
 	sendTime, decisionTime time.Time

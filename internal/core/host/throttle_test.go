@@ -178,3 +178,20 @@ func TestF1HungGatewayDelaysAWriteLessThanItsTimeout(t *testing.T) {
 	f.runFor(50 * ms)
 	require.Equal(t, 1, f.getCurrentGateway())
 }
+
+func TestF1WritesGetMoreTimeFromAFailedCopyUntilOneIsInTime(t *testing.T) {
+	f := newFixture(t, localRoundTrips)
+	countCopiesOfPut := func(delay time.Duration) uint64 {
+		for _, g := range f.gateways {
+			g.extraDelay = delay
+		}
+		copyCount := f.host.GetCounters().CopyCount
+		f.requireSuccess(f.startPut(f.session, testKey, string(make([]byte, 20<<10))))
+		f.runFor(2 * time.Second)
+		return f.host.GetCounters().CopyCount - copyCount
+	}
+	require.Positive(t, countCopiesOfPut(1800*ms))
+	require.Zero(t, countCopiesOfPut(1800*ms))
+	require.Zero(t, countCopiesOfPut(0))
+	require.Positive(t, countCopiesOfPut(600*ms))
+}

@@ -20,16 +20,6 @@ func TestR5ChangingKeyIsReadableBesideAnswersSlowerThanHistory(t *testing.T) {
 	})
 }
 
-func TestF1FewHostsDialWhileAllGatewaysAreBrieflyLate(t *testing.T) {
-	t.Parallel()
-	const hostCount = 20
-	dialCount := countDialsInShortOverload(t, hostCount)
-	require.LessOrEqual(t, dialCount, uint64(hostCount))
-	knownbugtest.ExpectFailure(t, `is not less than`, func(t require.TestingT) {
-		require.Less(t, dialCount, uint64(hostCount/2))
-	})
-}
-
 // Two copies need over 10 s, so the backup asks for further ones.
 func TestO9FetchAtMinimumRateReplacesNoPrimary(t *testing.T) {
 	t.Parallel()

@@ -80,14 +80,19 @@ func TestF1GatewayDelaysLargePutByOneTimeoutAtMost(t *testing.T) {
 func TestWritesFinishBehindSaturatedLinksOfAllGateways(t *testing.T) {
 	t.Parallel()
 	const hostCount, writesPerHost = 20, 4
-	s, _ := startHostsBehindSlowSiteLink(t, buildExchangeOptions(), hostCount)
+	s, uplink := startHostsBehindSlowSiteLink(t, buildExchangeOptions(), hostCount)
 	s.options.ValuePaddingBytes = 15_000
 	var writes []*Write
 	for index := range hostCount * writesPerHost {
 		sender := s.clients[index%hostCount]
 		writes = append(writes, s.startWrite(sender, s.buildTransaction(s.buildPut(1, nil)), nil, longDeadline))
 	}
+	countOpen := func() int {
+		return len(slices.DeleteFunc(slices.Clone(writes), func(write *Write) bool { return write.IsDone }))
+	}
 	require.NoError(t, s.RunFor(25*time.Second))
-	openCount := len(slices.DeleteFunc(writes, func(write *Write) bool { return write.IsDone }))
+	openCount := countOpen()
+	require.NoError(t, s.RunUntil(25*time.Second, func() bool { return countOpen() == 0 }), "F3 violated")
+	require.Less(t, uplink.sentBytes, 2*len(writes)*7*s.options.ValuePaddingBytes, "F2 violated")
 	knownbugtest.ExpectFailure(t, `^Should be zero`, func(t require.TestingT) { require.Zero(t, openCount) })
 }
