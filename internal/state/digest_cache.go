@@ -69,6 +69,24 @@ func (k *slotKey) setKey(key string) {
 	copy(k.bytes[:], hash[:])
 }
 
+// mayEqual compares a short key, and only the length class of a long one.
+func (k *slotKey) mayEqual(key string) bool {
+	if len(key) > maxInlineKeyBytes {
+		return k.length == hashedKeyLength
+	}
+	return int(k.length) == 1+len(key) && string(k.bytes[:len(key)]) == key
+}
+
+// equals hashes a long key only if k is a hash.
+func (k *slotKey) equals(key string) bool {
+	if mayEqual := k.mayEqual(key); !mayEqual || len(key) <= maxInlineKeyBytes {
+		return mayEqual
+	}
+	var hashed slotKey
+	hashed.setKey(key)
+	return *k == hashed
+}
+
 // growDigestCache returns previous, which may be nil, unless the state needs a larger cache.
 func growDigestCache(previous *digestCache, database *mvcc.Database, sequence uint64) *digestCache {
 	slotCount := minDigestSlotCount
@@ -91,17 +109,23 @@ func (c *digestCache) getSlotByHash(keyHash uint64) *digestSlot {
 
 // findDigest returns the entry of key for the state at sequence.
 func (c *digestCache) findDigest(key string, sequence uint64) (entry keyDigest, isCached bool) {
-	var expected slotKey
 	slot := c.getSlot(key)
-	expected.setKey(key)
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	// A state before firstSequence may have other rules.
-	if slot.key != expected || sequence < slot.changeSequence || sequence < c.firstSequence {
+	if sequence < slot.changeSequence || sequence < c.firstSequence || !slot.key.equals(key) {
 		return keyDigest{}, false
 	}
 	slot.isReferenced = true
 	return slot.keyDigest, true
+}
+
+// mayHaveDigest is a hint for a prefetch.
+func (c *digestCache) mayHaveDigest(key string) bool {
+	slot := c.getSlot(key)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	return slot.key.mayEqual(key)
 }
 
 // addDigest offers an entry from the state at sequence. key must be valid.

@@ -45,109 +45,97 @@ func (m *Machine) PrefetchReads(batch *ReadBatch, reads []PlannedRead) {
 		return // The evaluations report it.
 	}
 	state := batch.state
-	var queue cpucache.Queue
 	var memory [mvcc.MaxPrefetchCount]prefetchedRead
 	for planned := range slices.Chunk(reads, len(memory)) {
 		group := memory[:0]
 		for index := range planned {
 			if read := &planned[index]; read.Reader != nil {
 				group = append(group, prefetchedRead{PlannedRead: read})
-				group[len(group)-1].queueSlots(&queue, state.latest, &m.scopeWrites)
+				group[len(group)-1].prefetchSlots(state.latest, &m.scopeWrites)
 			}
 		}
-		queue.Prefetch()
 		for index := range group {
-			group[index].queueEntries(&queue)
+			group[index].prefetchEntries()
 		}
-		queue.Prefetch()
 		for index := range group {
-			group[index].queueAccess(&queue)
+			group[index].prefetchAccess()
 		}
-		queue.Prefetch()
 		for index := range group {
-			group[index].queuePrincipalSlots(&queue)
+			group[index].prefetchPrincipalSlots()
 			group[index].queueKeyRecord(state, &batch.prefetcher)
 		}
-		queue.Prefetch()
 		for index := range group {
-			group[index].queuePrincipals(&queue)
+			group[index].prefetchPrincipals()
 		}
-		queue.Prefetch()
 		state.view.PrefetchIndex(&batch.prefetcher)
 	}
 }
 
-func (r *prefetchedRead) queueSlots(queue *cpucache.Queue, latest *publishedState, writes *scopeWrites) {
-	cpucache.AddValue(queue, r.Reader)
+func (r *prefetchedRead) prefetchSlots(latest *publishedState, writes *scopeWrites) {
+	cpucache.PrefetchValue(r.Reader)
 	r.name, r.isGet = wire.PeekQueryName(r.EncodedQuery)
 	if r.isGet {
-		cpucache.AddValue(queue, latest.digests.getSlot(r.name))
+		cpucache.PrefetchValue(latest.digests.getSlot(r.name))
 	}
 	if namespace := operation.SplitPath(r.name).Namespace; namespace != "" {
 		r.scopeSlot = latest.cache.scopes.findFirstSlot(namespace)
-		cpucache.AddValue(queue, r.scopeSlot)
-		cpucache.AddValue(queue, writes.getSlot(namespace))
+		cpucache.PrefetchValue(r.scopeSlot)
+		cpucache.PrefetchValue(writes.getSlot(namespace))
 	}
 }
 
-func (r *prefetchedRead) queueEntries(queue *cpucache.Queue) {
+func (r *prefetchedRead) prefetchEntries() {
 	if r.scopeSlot != nil {
 		r.scope = r.scopeSlot.Load()
-		cpucache.AddValue(queue, r.scope)
+		cpucache.PrefetchValue(r.scope)
 	}
 }
 
-func (r *prefetchedRead) queueAccess(queue *cpucache.Queue) {
+func (r *prefetchedRead) prefetchAccess() {
 	if r.scope != nil && r.scope.value.access == nil {
 		r.scope = nil
 	}
 	if r.scope != nil {
-		queue.AddString(r.scope.key)
-		cpucache.AddValue(queue, r.scope.value.access)
+		cpucache.PrefetchString(r.scope.key)
+		cpucache.PrefetchValue(r.scope.value.access)
 	}
 }
 
-func (r *prefetchedRead) queuePrincipalSlots(queue *cpucache.Queue) {
+func (r *prefetchedRead) prefetchPrincipalSlots() {
 	if r.scope == nil {
 		return
 	}
 	access, count := r.scope.value.access, 0
-	cpucache.AddValue(queue, access.record)
+	cpucache.PrefetchValue(access.record)
 	for principal := range iterateCoveringPrincipals(r.Reader.Identity.ID) {
 		if table := &access.principals; table.mayContain(len(principal)) && count < len(r.principals) {
 			probe := &r.principals[count]
 			probe.index, probe.tag = table.locatePrincipal(principal)
-			cpucache.AddValue(queue, &table.slots[probe.index])
-			cpucache.AddValue(queue, &table.slots[min(probe.index+1, len(table.slots)-1)])
+			cpucache.PrefetchValue(&table.slots[probe.index])
+			cpucache.PrefetchValue(&table.slots[min(probe.index+1, len(table.slots)-1)])
 			count++
 		}
 	}
 }
 
-func (r *prefetchedRead) queuePrincipals(queue *cpucache.Queue) {
+func (r *prefetchedRead) prefetchPrincipals() {
 	if r.scope == nil {
 		return
 	}
 	access := r.scope.value.access
 	if !r.isGet {
-		cpucache.AddValue(queue, access.record.DataKeyStatus)
+		cpucache.PrefetchValue(access.record.DataKeyStatus)
 	}
 	for _, probe := range r.principals {
 		if table := &access.principals; probe.tag != 0 {
-			queue.AddString(table.slots[table.findTag(probe.index, probe.tag)].principal)
+			cpucache.PrefetchString(table.slots[table.findTag(probe.index, probe.tag)].principal)
 		}
 	}
 }
 
 // queueKeyRecord selects a get that the digest cache cannot answer.
 func (r *prefetchedRead) queueKeyRecord(state *stateView, prefetcher *mvcc.Prefetcher) {
-	if !r.isGet {
-		return
+	if r.isGet && (r.IncludesResult || !state.latest.digests.mayHaveDigest(r.name)) {
+		prefetcher.AddKey(tableKey, state.scratch.buildKey(tableKey, r.name)[1:])
 	}
-	if !r.IncludesResult {
-		if _, isCached := state.latest.digests.findDigest(r.name, state.view.Sequence); isCached {
-			return
-		}
-	}
-	prefetcher.AddKey(tableKey, state.scratch.buildKey(tableKey, r.name)[1:])
 }
