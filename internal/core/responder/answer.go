@@ -106,7 +106,7 @@ func (l *Loop) sendAnswer(r *request) {
 	}
 	answer.UpdateSequence = r.planUpdate()
 	r.sendItem(exchange.KindAnswerRow, answer)
-	l.observeRequest(r)
+	l.observeRequest(r, account.GetCompany())
 	if answer.UpdateSequence != 0 {
 		l.startUpdate(r)
 		return
@@ -148,14 +148,15 @@ func (c *Channel) buildNotice(route uint32, number uint64, message *wire.MemberM
 	return &wire.Notice{Route: route, Number: number, Message: encoded, Tag: tag[:]}
 }
 
-func (l *Loop) observeRequest(r *request) {
+// observeRequest takes the company of r.account, which is not in the cache.
+func (l *Loop) observeRequest(r *request, company int) {
 	observe, isWrite := l.server.config.ObserveRequest, len(r.content.Write) > 0
 	hasWork := isWrite || r.readCount > 0
 	if observe == nil || !hasWork || !r.isFirstAnswer() || r.isFromStranger() {
 		return
 	}
 	finished := service.FinishedRequest{
-		Member: r.account.Member, IsWrite: isWrite, Refusal: r.message.GetRefusal().GetReason(),
+		Member: company, IsWrite: isWrite, Refusal: r.message.GetRefusal().GetReason(),
 		Duration: l.now.Sub(r.arrivalTime),
 	}
 	if r.rejection != wire.Rejection_REJECTION_NONE {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
@@ -47,10 +46,20 @@ func hasChains(binding *wire.Binding, channelChain, signingChain *wire.Certifica
 	return binding != nil && binding.ChannelChain == channelChain && binding.SigningChain == signingChain
 }
 
+// bindingChains has the channel chain and the signing chain of a binding.
+type bindingChains [2]*wire.CertificateChain
+
 // findBindingLocked returns nil if no binding with keys is signed yet.
 func (c *Channel) findBindingLocked(keys servingKeys) *wire.Binding {
+	return c.findChainsLocked(bindingChains{keys.credentials.Channel.Chain, keys.serving.ActiveKey.Chain})
+}
+
+func (c *Channel) findChainsLocked(chains bindingChains) *wire.Binding {
+	if chains == c.latestChains {
+		return c.bindings[1]
+	}
 	for _, binding := range c.bindings {
-		if hasChains(binding, keys.credentials.Channel.Chain, keys.serving.ActiveKey.Chain) {
+		if hasChains(binding, chains[0], chains[1]) {
 			return binding
 		}
 	}
@@ -64,8 +73,8 @@ func (c *Channel) signBinding(credentials *service.Credentials, signing membersh
 // addBindingLocked replaces the older of the channel's bindings, unless either has these keys. It releases c.mutex
 // while it signs.
 func (c *Channel) addBindingLocked(credentials *service.Credentials, key *node.SigningKey) {
-	hasKeys := func(binding *wire.Binding) bool { return hasChains(binding, credentials.Channel.Chain, key.Chain) }
-	if slices.ContainsFunc(c.bindings[:], hasKeys) {
+	chains := bindingChains{credentials.Channel.Chain, key.Chain}
+	if c.findChainsLocked(chains) != nil {
 		return
 	}
 	previous, signing := c.bindings[1], membership.Credential{Signer: key.Signer, Chain: key.Chain}
@@ -73,7 +82,8 @@ func (c *Channel) addBindingLocked(credentials *service.Credentials, key *node.S
 	c.mutex.Unlock()
 	signed := membership.SignRebinding(previous, clusterID, c.exporter, credentials.Channel, signing)
 	c.mutex.Lock()
-	if !slices.ContainsFunc(c.bindings[:], hasKeys) {
+	if c.findChainsLocked(chains) == nil {
+		c.latestChains = chains
 		c.bindings, c.bindingVersion = [...]*wire.Binding{c.bindings[1], signed}, c.bindingVersion%math.MaxUint16+1
 	}
 }

@@ -48,6 +48,8 @@ type Channel struct {
 	useTime  time.Duration
 	sessions sessionTable
 	bindings [wire.RetainedBindingCount]*wire.Binding
+	// latestChains are those of the last of bindings, which spares a row its cache miss.
+	latestChains bindingChains
 	// account pays for the channel from its first session on, whose identity is holder.
 	account       *accounting.Account
 	accountDigest exchange.Account

@@ -48,10 +48,12 @@ type channelTable struct {
 	sweepTime time.Duration
 }
 
-// guessChannel returns nil, or the channel that most likely has this ID. It does not read that channel.
-func (t *channelTable) guessChannel(id uint64) *Channel {
-	return t.recent[id%recentChannelCount].Load()
+func (t *channelTable) getRecentSlot(id uint64) *atomic.Pointer[Channel] {
+	return &t.recent[id%recentChannelCount]
 }
+
+// guessChannel returns nil, or the channel that most likely has this ID. It does not read that channel.
+func (t *channelTable) guessChannel(id uint64) *Channel { return t.getRecentSlot(id).Load() }
 
 func (t *channelTable) findChannel(id uint64) *Channel {
 	if guessed := t.guessChannel(id); guessed != nil && guessed.id == id {
@@ -62,7 +64,7 @@ func (t *channelTable) findChannel(id uint64) *Channel {
 	defer shard.mutex.Unlock()
 	found := shard.channels[id]
 	if found != nil {
-		t.recent[id%recentChannelCount].Store(found)
+		t.getRecentSlot(id).Store(found)
 	}
 	return found
 }
@@ -87,7 +89,7 @@ func (t *channelTable) removeChannel(removed *Channel) {
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	delete(shard.channels, removed.id)
-	t.recent[removed.id%recentChannelCount].CompareAndSwap(removed, nil)
+	t.getRecentSlot(removed.id).CompareAndSwap(removed, nil)
 }
 
 // listChannels replaces the random order of a map with one that the simulator can repeat.

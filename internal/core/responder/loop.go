@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/cpucache"
 	"github.com/rivenmoor/heptad/internal/core/evaluation"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -144,6 +145,11 @@ func (l *Loop) resumeHeldRequests() {
 	}
 	l.readStateCount, l.heldCheckTime = readStateCount, l.uptime
 	executed, awaited := l.server.node.GetExecutedSequence(), uint64(math.MaxUint64)
+	for _, held := range l.held {
+		if held.sequence <= executed {
+			cpucache.PrefetchValue(held.request)
+		}
+	}
 	l.held = slices.DeleteFunc(l.held, func(held heldRequest) bool {
 		isDue := held.sequence <= executed || l.uptime >= held.deadline
 		if isDue {

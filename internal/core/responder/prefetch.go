@@ -19,13 +19,10 @@ const (
 type prefetchedRow struct {
 	request *request
 	channel *Channel
-	// These may be stale, and only their addresses are used.
-	sessions sessionTable
-	bindings [wire.RetainedBindingCount]*wire.Binding
 }
 
 // prefetchRows lets the cache misses of the small reads from first on overlap, unless it has covered first already.
-// Each stage starts one miss for all rows. None that misses takes a lock, which would wait for the previous row's miss.
+// Each stage starts one miss for all rows.
 func (l *Loop) prefetchRows(first *request) {
 	if first == nil || first.isPrefetched || first.next == nil || l.now.Sub(first.queuedTime) >= MaxRowWait {
 		return
@@ -34,28 +31,24 @@ func (l *Loop) prefetchRows(first *request) {
 	rows, channels := memory[:0], &l.server.channels
 	for r, readCount := first, 0; r != nil && readCount < prefetchCount; r = r.next {
 		r.isPrefetched, readCount = true, readCount+max(1, r.readCount)
-		if credential := r.getCredential(); credential != nil && r.readCount > 0 && !r.isBulk() {
-			rows = append(rows, prefetchedRow{request: r, channel: channels.guessChannel(credential.GetChannelID())})
+		hasChannel := r.channel != nil || r.getCredential() != nil
+		if hasChannel && r.readCount > 0 && !r.isBulk() {
+			rows = append(rows, prefetchedRow{request: r, channel: r.channel})
+			r.prefetchOwnMemory()
 		}
 	}
 	for _, row := range rows {
-		cpucache.PrefetchValue(row.channel)
-		cpucache.PrefetchValue(row.request.link.peekRecord(row.request.row.Id))
+		if row.channel == nil {
+			cpucache.PrefetchValue(channels.guessChannel(row.request.getCredential().GetChannelID()))
+		}
 	}
 	for index := range rows {
 		row := &rows[index]
-		if row.channel = channels.findChannel(row.request.getCredential().GetChannelID()); row.channel != nil {
-			row.channel.mutex.Lock()
-			row.sessions, row.bindings = row.channel.sessions, row.channel.bindings
-			row.channel.mutex.Unlock()
+		if row.channel == nil {
+			row.channel = channels.findChannel(row.request.getCredential().GetChannelID())
 		}
-	}
-	for _, row := range rows {
-		for _, binding := range row.bindings {
-			cpucache.PrefetchValue(binding)
-		}
-		if len(row.sessions) <= maxPrefetchedSessionCount {
-			cpucache.PrefetchSlice(row.sessions)
+		if row.channel != nil {
+			row.channel.prefetchSessions()
 		}
 	}
 	planned := l.plannedReads
@@ -67,6 +60,29 @@ func (l *Loop) prefetchRows(first *request) {
 	l.evaluator.queries.Prefetch(planned)
 	clear(planned)
 	l.plannedReads = planned[:0]
+}
+
+// prefetchOwnMemory covers what r refers to directly. A request that has been held finds none of it in the cache.
+func (r *request) prefetchOwnMemory() {
+	cpucache.PrefetchValue(r.link.peekRecord(r.row.Id))
+	if r.channel == nil {
+		cpucache.PrefetchValue(r.getServer().channels.getRecentSlot(r.getCredential().GetChannelID()))
+		return
+	}
+	cpucache.PrefetchValue(r.channel)
+	cpucache.PrefetchValue(r.quota)
+	cpucache.PrefetchSlice(r.buffer[:min(len(r.buffer), reusedBufferBytes)])
+	cpucache.PrefetchSlice(r.statements[:cap(r.statements)])
+	cpucache.PrefetchSlice(r.updates.pending)
+	cpucache.PrefetchSlice(r.updates.selection)
+}
+
+func (c *Channel) prefetchSessions() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.sessions) <= maxPrefetchedSessionCount {
+		cpucache.PrefetchSlice(c.sessions)
+	}
 }
 
 // appendPlannedReads changes nothing in the channel, because the tag of r is not verified yet.

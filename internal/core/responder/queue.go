@@ -70,6 +70,7 @@ func (q *rowQueues) pushRequest(r *request, target lane, now time.Time) {
 		queue.nextLane, q.order = laneRevocations, append(q.order, r.link.company)
 	}
 	queue.requestCount, queue.byteCount, r.queuedTime = queue.requestCount+1, queue.byteCount+r.getByteCount(), now
+	r.isPrefetched = false
 	list := &queue.lanes[target]
 	if list.last == nil {
 		list.first = r
@@ -102,6 +103,7 @@ func (l *Loop) serveQueues() {
 		queue, longestWait := &q.companies[company], time.Duration(0)
 		for queue.credit += companyQuantum; queue.credit > 0 && queue.requestCount > 0; {
 			l.prefetchRows(queue.lanes[laneNew].first)
+			l.prefetchRows(queue.lanes[laneContinued].first)
 			r := queue.popRequest()
 			wait := r.endWait(l.now)
 			cost := l.serveRequest(r, wait)
