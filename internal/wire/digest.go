@@ -35,12 +35,19 @@ func appendDomain(output []byte, domain Domain) []byte {
 // ComputeDigest hashes the concatenation of parts within a domain. Only the last part may vary
 // in length.
 func ComputeDigest(domain Domain, parts ...[]byte) Digest {
-	var buffer [64]byte
-	hash := sha256.New()
-	hash.Write(appendDomain(buffer[:0], domain))
+	// Each call of Write costs about as much as a block, so short parts are joined first.
+	var buffer [4 * sha256.BlockSize]byte
+	pending, hash := appendDomain(buffer[:0], domain), sha256.New()
 	for _, part := range parts {
+		if len(part) <= cap(pending)-len(pending) {
+			pending = append(pending, part...)
+			continue
+		}
+		hash.Write(pending)
 		hash.Write(part)
+		pending = pending[:0]
 	}
+	hash.Write(pending)
 	var digest Digest
 	hash.Sum(digest[:0])
 	return digest

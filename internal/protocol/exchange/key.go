@@ -15,7 +15,7 @@ const (
 	keyDomain       wire.Domain = "channel-tag-key"
 	channelIDDomain wire.Domain = "channel-id"
 	requestDomain   wire.Domain = "request-content"
-	statementDomain wire.Domain = "statement"
+	statementDomain wire.Domain = "claim"
 	noticeDomain    wire.Domain = "notice"
 )
 

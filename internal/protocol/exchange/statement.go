@@ -25,11 +25,11 @@ type Claim struct {
 // ComputeResultDigest returns Claim.ResultDigest. For a read, it is the digest that the state computes.
 func ComputeResultDigest(result []byte) wire.Digest { return operation.ComputeResultDigest(result) }
 
-// ComputeDigest returns what the member tags.
+// ComputeDigest returns what the member tags. The input, with its domain, fits two blocks of SHA-256.
 func (c *Claim) ComputeDigest() wire.Digest {
-	var fields [3*len(wire.Digest{}) + 1 + 8]byte
+	var fields [3*len(wire.Digest{}) + 1 + binary.MaxVarintLen64]byte
 	encoded := append(append(fields[:0], c.RequestDigest[:]...), c.EpochDigest[:]...)
-	encoded = binary.BigEndian.AppendUint64(append(append(encoded, c.ResultDigest[:]...), c.Index), c.LastChange)
+	encoded = binary.AppendUvarint(append(append(encoded, c.ResultDigest[:]...), c.Index), c.LastChange)
 	return wire.ComputeDigest(statementDomain, encoded)
 }
 
