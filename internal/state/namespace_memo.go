@@ -56,8 +56,9 @@ func (r *recordReader) loadNamespaceAccess(name string) *namespaceAccess {
 func (m *namespaceMemo) reset() {
 	if m.workCount = 0; len(m.entries) > 1 {
 		m.entries = nil
+	} else if len(m.entries) == 1 {
+		clear(m.entries)
 	}
-	clear(m.entries)
 }
 
 // invalidateEntry follows each write of a namespace's record, and the rollback of one.

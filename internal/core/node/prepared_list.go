@@ -2,6 +2,7 @@ package node
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 )
@@ -15,28 +16,34 @@ var nameSeed = maphash.MakeSeed()
 // nameFilter has one bit for each name of a set.
 type nameFilter [nameFilterWordCount]uint64
 
-// nameBit is a name's position in a nameFilter.
-type nameBit struct{ wordIndex, mask uint64 }
+// nameHash stands for a name. A collision would only cause an update that changes nothing.
+type nameHash uint64
 
-func locateName(name string) nameBit {
-	hash := maphash.String(nameSeed, name)
-	return nameBit{wordIndex: hash / 64 % nameFilterWordCount, mask: 1 << (hash % 64)}
+func hashName(name string) nameHash { return nameHash(maphash.String(nameSeed, name)) }
+
+func (f *nameFilter) locateBit(hash nameHash) (word *uint64, mask uint64) {
+	return &f[hash/64%nameFilterWordCount], 1 << (hash % 64)
 }
 
-func (f *nameFilter) hasBit(bit nameBit) bool { return f[bit.wordIndex]&bit.mask != 0 }
+func (f *nameFilter) hasBit(hash nameHash) bool {
+	word, mask := f.locateBit(hash)
+	return *word&mask != 0
+}
 
 type nameSet struct {
-	names  map[string]struct{}
+	// hashes is sorted.
+	hashes []nameHash
 	filter nameFilter
 }
 
 func collectNames(targets []writeTarget) *nameSet {
-	set := &nameSet{names: make(map[string]struct{}, len(targets))}
-	for _, target := range targets {
-		bit := locateName(target.name)
-		set.names[target.name] = struct{}{}
-		set.filter[bit.wordIndex] |= bit.mask
+	set := &nameSet{hashes: make([]nameHash, len(targets))}
+	for index, target := range targets {
+		set.hashes[index] = hashName(target.name)
+		word, mask := set.filter.locateBit(set.hashes[index])
+		*word |= mask
 	}
+	slices.Sort(set.hashes)
 	return set
 }
 
@@ -90,19 +97,19 @@ func (p *PreparedWrites) AppendWriters(
 	if p == nil {
 		return sequences, 0
 	}
-	list, bit := p.blocks.Load(), locateName(key)
+	list, hash := p.blocks.Load(), hashName(key)
 	if list == nil {
 		return sequences, 0
 	}
 	list.namesOnce.Do(list.mergeNames)
-	if !list.filter.hasBit(bit) {
+	if !list.filter.hasBit(hash) {
 		return sequences, list.lastSequence
 	}
 	for index, set := range list.sets {
-		if !set.filter.hasBit(bit) {
+		if !set.filter.hasBit(hash) {
 			continue
 		}
-		if _, isWritten := set.names[key]; isWritten && list.blocks[index].Sequence > afterSequence {
+		if _, isWritten := slices.BinarySearch(set.hashes, hash); isWritten && list.blocks[index].Sequence > afterSequence {
 			sequences = append(sequences, list.blocks[index].Sequence)
 		}
 	}
