@@ -87,7 +87,7 @@ func (s *Session) changeAccess(ctx context.Context, change AccessChange) error {
 		}
 		removals = append(removals, removal)
 	}
-	if err := s.checkListSupport(ctx, grants, change.BatchTimeout); err != nil {
+	if err := s.checkGrantSupport(ctx, grants, change.BatchTimeout); err != nil {
 		return err
 	}
 	if err := s.createMissingNamespaces(ctx, change.CreateNamespaces, change.BatchTimeout); err != nil {

@@ -18,6 +18,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/config"
@@ -83,6 +84,8 @@ type Client struct {
 	dataKeys *dataKeyCache
 	// abandonCallbacks ends the pool's wait for OnTrustChange.
 	abandonCallbacks context.CancelFunc
+	// protocolVersion is one that the cluster has reached, or 0.
+	protocolVersion atomic.Uint32
 
 	mutex    sync.Mutex
 	sessions map[*Session]struct{} // Nil after Close.

@@ -17,6 +17,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
 	"github.com/rivenmoor/heptad/internal/testing/channeltest"
 	"github.com/rivenmoor/heptad/internal/testing/racetest"
@@ -41,6 +42,7 @@ type testCluster struct {
 	enrollments     map[int]pkitest.Key
 	jwtLogins       []config.JWTLogin
 	wrappingKeyFile []byte // If not nil, the content for issuers that start later.
+	hasBaseRules    bool
 	conns           sync.Map
 	goroutines      sync.WaitGroup
 }
@@ -128,9 +130,18 @@ func (c *testCluster) openSessionWithOptions(member int, credential client.Crede
 	host, err := client.New(c.trust, options)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { require.NoError(c.t, host.Close()) })
+	if c.hasBaseRules {
+		host.AssumeProtocolVersion(rules.MinServingProtocolVersion)
+	}
 	session, err := host.NewSession(client.SessionConfig{Credential: credential, IssuerAddress: c.getIssuerAddress(member)})
 	require.NoError(c.t, err)
 	return session
+}
+
+// selectRules is SetRules. Under rules.Base, sessions that open later write as those of an earlier release did.
+func (c *testCluster) selectRules(revision rules.Revision) {
+	c.SetRules(revision)
+	c.hasBaseRules = revision == rules.Base
 }
 
 func (c *testCluster) openOperator(member int) *client.Session {

@@ -74,7 +74,7 @@ func (r *modelReader) findOutermostGrant(key string) string {
 }
 
 func newDecryptionModel(c *testCluster, revision rules.Revision, seed uint64) *decryptionModel {
-	c.SetRules(revision)
+	c.selectRules(revision)
 	m := &decryptionModel{
 		testCluster: c, revision: revision, random: rand.New(rand.NewPCG(seed, 0)), values: map[string]*modelValue{},
 		hasScope: map[string]bool{scopeNamespace: true}, hasLostKey: map[int]bool{}, hasHadGrant: map[string]bool{},

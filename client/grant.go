@@ -193,7 +193,7 @@ func (s *Session) GrantWithTimeout(
 	if err != nil {
 		return WriteResult{}, err
 	}
-	if err := s.checkListSupport(ctx, operations, batchTimeout); err != nil {
+	if err := s.checkGrantSupport(ctx, operations, batchTimeout); err != nil {
 		return WriteResult{}, err
 	}
 	if operation.IsCompanyScope(scope) {

@@ -14,22 +14,21 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// checkListSupport returns ErrInvalid if one of grants has the permission list, and the cluster would refuse that.
-func (s *Session) checkListSupport(ctx context.Context, grants []*wire.Operation, batchTimeout time.Duration) error {
-	if !slices.ContainsFunc(grants, func(grant *wire.Operation) bool {
+var errTooManyVersions = limitErrors[wire.Code_CODE_TOO_MANY_RETAINED_VERSIONS]
+
+// checkGrantSupport returns ErrInvalid if the cluster's protocol version is too low for one of grants.
+func (s *Session) checkGrantSupport(ctx context.Context, grants []*wire.Operation, batchTimeout time.Duration) error {
+	hasList := slices.ContainsFunc(grants, func(grant *wire.Operation) bool {
 		return Permission(grant.GetSetGrant().GetGrant().GetPermissions())&PermissionList != 0
-	}) {
+	})
+	switch {
+	case hasList:
+		return s.requireProtocolVersion(ctx, "the permission list", rules.Revision5.GetProtocolVersion(), batchTimeout)
+	case len(grants) > 0:
+		return s.requireProtocolVersion(ctx, "a grant", rules.MinServingProtocolVersion, batchTimeout)
+	default:
 		return nil
 	}
-	return s.newGapFinder(batchTimeout).runBatch(ctx, func(ctx context.Context) error {
-		answer, err := s.readMembership(ctx)
-		revision := rules.SelectRevision(answer.Result.GetMembership().GetProtocolVersion())
-		if err == nil && !revision.Has(rules.ProtocolVersion3) {
-			return fmt.Errorf("%w: the permission list needs protocol version 3, which `heptad proposal protocol 3` selects",
-				ErrInvalid)
-		}
-		return err
-	})
 }
 
 // checkInnerGrant changes nothing, and returns the error that grants would meet after prepareScopes has created scope,
@@ -80,7 +79,14 @@ func (s *Session) checkRoomForCopies(ctx context.Context, results []*encryptedRe
 		}
 	}
 	return runForScopes(ctx, keys, func(ctx context.Context, key string) error {
-		_, err := s.checkVersionLimit(ctx, key, 1)
-		return err
+		metadata, err := s.GetMetadata(ctx, key)
+		switch {
+		case errors.Is(err, ErrNotFound):
+			return nil
+		case len(metadata.Versions) >= wire.MaxVersionCount:
+			return fmt.Errorf("%s: %w", key, errTooManyVersions)
+		default:
+			return err
+		}
 	})
 }

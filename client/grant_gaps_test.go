@@ -109,7 +109,7 @@ func TestGrantAndUnblockReplaceWrapsToLostKeyInInnerScopes(t *testing.T) {
 func TestUnblockAfterLossOfKeyIsReportedUnderProtocolVersion1(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.SetRules(rules.Base)
+	c.selectRules(rules.Base)
 	owner, key := c.openOperator(0), testScope+"a"
 	grantee := c.interruptUnblockAfterLossOfKey(owner, key)
 	plan := c.buildOwnPlan(owner)
@@ -131,7 +131,7 @@ func TestInterruptedGrantBesideBlockedGranteeIsReportedAndRepaired(t *testing.T)
 	t.Parallel()
 	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
 		c := startCluster(t)
-		c.SetRules(revision)
+		c.selectRules(revision)
 		owner, reader, key := c.openOperator(0), c.openWorkload(1), testScope+"a"
 		auditor, log := c.openAuditor(owner)
 		blocked := client.Grant{Grantee: "spiffe://org2.example/blocked", Permission: client.PermissionRead}
@@ -230,7 +230,7 @@ func (c *testCluster) putUnderKeyOfDeletedNamespace(owner *client.Session, names
 func TestPutUnderKeyOfDeletedNamespaceIsReadableBeforeSwitch(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.SetRules(rules.Base)
+	c.selectRules(rules.Base)
 	owner, reader := c.openOperator(0), c.openWorkload(1)
 	c.putUnderKeyOfDeletedNamespace(owner, "org1/first")
 	c.requireWritten(owner.Grant(c.ctx, "org1/first", companyGrant))
@@ -259,7 +259,7 @@ func TestAccessApplyWithholdsValueThatGranteeHasUndeleted(t *testing.T) {
 	t.Parallel()
 	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
 		c := startCluster(t)
-		c.SetRules(revision)
+		c.selectRules(revision)
 		owner, log := c.openLoggingSession(0, convertKey(c.Companies[0].Operator))
 		grantee, key := c.openWorkload(1), testScope+"a"
 		c.putNames(owner, key, key)
@@ -298,7 +298,7 @@ func (c *testCluster) openLoggingSession(member int, credential client.Credentia
 func TestFirstGrantCopiesChangedKeysBesideOtherGrants(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.SetRules(rules.Base)
+	c.selectRules(rules.Base)
 	owner, reader, keys := c.openOperator(0), c.openWorkload(1), []string{testScope + "eu/a", testScope + "eu/ab"}
 	c.requireWritten(owner.Grant(c.ctx, testScope, grantTo(c.openWorkload(2), client.PermissionReadWrite)))
 	c.putNames(owner, keys...)
@@ -340,17 +340,14 @@ func TestUnblockByEarlierReleaseLeavesNoGap(t *testing.T) {
 
 func TestScopeThatIsCreatedAgainHasNoGap(t *testing.T) {
 	t.Parallel()
-	for _, revision := range []rules.Revision{rules.Base, rules.Current} {
-		c := startCluster(t)
-		c.SetRules(revision)
-		owner, key := c.openOperator(0), testScope+"a"
-		grant := grantTo(c.openWorkload(0), client.PermissionRead)
-		c.requireWritten(owner.Grant(c.ctx, testScope, grant))
-		c.putNames(owner, key)
-		c.requireWritten(owner.Purge(c.ctx, key))
-		c.requireWritten(owner.DeleteNamespace(c.ctx, testScope))
-		c.requireWritten(owner.Grant(c.ctx, scopeNamespace, companyGrant))
-		c.requireWritten(owner.Grant(c.ctx, testScope, grant))
-		require.Empty(t, c.buildOwnPlan(owner).IncompleteGrants)
-	}
+	c := startCluster(t)
+	owner, key := c.openOperator(0), testScope+"a"
+	grant := grantTo(c.openWorkload(0), client.PermissionRead)
+	c.requireWritten(owner.Grant(c.ctx, testScope, grant))
+	c.putNames(owner, key)
+	c.requireWritten(owner.Purge(c.ctx, key))
+	c.requireWritten(owner.DeleteNamespace(c.ctx, testScope))
+	c.requireWritten(owner.Grant(c.ctx, scopeNamespace, companyGrant))
+	c.requireWritten(owner.Grant(c.ctx, testScope, grant))
+	require.Empty(t, c.buildOwnPlan(owner).IncompleteGrants)
 }

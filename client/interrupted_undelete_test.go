@@ -14,7 +14,7 @@ import (
 func TestOperatorFindsInterruptedUndeleteUnderProtocolVersion1(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.SetRules(rules.Base)
+	c.selectRules(rules.Base)
 	owner, reader, key := c.openOperator(0), c.openWorkload(0), testScope+"a"
 	c.putNames(owner, key)
 	c.requireWritten(owner.Delete(c.ctx, key))

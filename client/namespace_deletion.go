@@ -18,7 +18,6 @@ import (
 // DeleteNamespace deletes a namespace, or a scope inside one, with all its grants and blocks. Its data keys
 // follow after 15 minutes. It returns ErrConflict if a key there has not been purged.
 // A company's namespace "default" cannot be deleted.
-// Under protocol version 1, it returns ErrRateLimited for 10 minutes after a purge of about 30,000 of its keys.
 func (s *Session) DeleteNamespace(ctx context.Context, namespace string) (WriteResult, error) {
 	return s.DeleteNamespaceWithTimeout(ctx, namespace, 0)
 }
@@ -48,16 +47,11 @@ func (s *Session) DeleteNamespaceWithTimeout(
 }
 
 // checkTombstones has the cluster visit the tombstones of scope in several writes, which no read shows, so that its
-// deletion need not. It returns ErrTooMuchWork under protocol version 1.
+// deletion need not.
 func (s *Session) checkTombstones(ctx context.Context, scope string, batchTimeout time.Duration) error {
 	finder := s.newGapFinder(batchTimeout)
-	if err := finder.runBatch(ctx, func(ctx context.Context) error {
-		answer, err := s.readMembership(ctx)
-		if err == nil && !rules.SelectRevision(answer.Result.GetMembership().GetProtocolVersion()).Has(rules.EmptyRanges) {
-			return ErrTooMuchWork
-		}
-		return err
-	}); err != nil {
+	// Under protocol version 1, the check would be a deletion.
+	if err := s.requireProtocolVersion(ctx, "the deletion", rules.MinServingProtocolVersion, batchTimeout); err != nil {
 		return err
 	}
 	check := buildScopeDeletion(scope)

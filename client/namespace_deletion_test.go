@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -83,21 +82,6 @@ func TestDeletionAfterManyPurgesSucceedsBesideAnotherOne(t *testing.T) {
 	knownbugtest.ExpectFailure(t, `too many of its keys were purged recently`, func(t require.TestingT) {
 		require.NoError(t, err)
 	})
-}
-
-func TestDeletionAfterManyPurgesSucceedsUnderProtocolVersion1(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t)
-	c.SetRules(rules.Base)
-	owner := c.openOperator(0)
-	c.purgeManyKeys(owner)
-	before := c.describeNamespace(owner, purgedNamespace, "")
-	_, err := owner.DeleteNamespace(c.ctx, purgedNamespace)
-	knownbugtest.ExpectFailure(t, `too many of its keys were purged recently`, func(t require.TestingT) {
-		require.NoError(t, err)
-	})
-	require.ErrorIs(t, err, client.ErrRateLimited)
-	require.Equal(t, before, c.describeNamespace(owner, purgedNamespace, ""))
 }
 
 func TestDeletionCoversManyInnerScopes(t *testing.T) {

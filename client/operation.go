@@ -131,7 +131,7 @@ func (o Operation) WithoutPruning() Operation {
 }
 
 // WithoutExpiryReset returns a copy of an undelete that keeps an explicit expiry even if it has passed, so that the
-// version stays expired. Protocol version 1 ignores it.
+// version stays expired.
 func (o Operation) WithoutExpiryReset() Operation {
 	o.keepsExpiry = true
 	return o

@@ -221,8 +221,7 @@ func checkListChange(members *membership.MemberList, revision rules.Revision, ch
 	endsVoter := slices.ContainsFunc(members.GetVoters(), isEnded)
 	switch err := members.CheckSuccessor(next); {
 	case endsVoter && !revision.Has(rules.ProtocolVersion3):
-		return fmt.Errorf("%w: this change needs protocol version 3; have q companies run `heptad proposal protocol 3`",
-			ErrInvalid)
+		return fmt.Errorf("%w: this change %w", ErrInvalid, rules.NewSwitchError(rules.Revision5.GetProtocolVersion()))
 	case errors.Is(err, membership.ErrPendingCandidate):
 		return fmt.Errorf("%w: %w; wait until it votes, or remove it", ErrConflict, err)
 	case errors.Is(err, membership.ErrExpulsionRequired):

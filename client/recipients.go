@@ -97,24 +97,6 @@ func (s *Session) completeRecipients(ctx context.Context, companiesByScope map[s
 	return nil
 }
 
-// completeInheritedRecipients precedes the first grant on an inner scope. Under protocol version 1, a new scope lists
-// the retained data keys of a deleted one of its name, of which the outer scopes' later recipients have no wraps.
-func (f gapFinder) completeInheritedRecipients(ctx context.Context, scope string) error {
-	record, err := f.readScope(ctx, scope)
-	if err != nil || len(record.Grants) > 0 {
-		return err
-	}
-	var companies []string
-	for _, recipient := range record.Recipients {
-		companies = append(companies, recipient.Company)
-	}
-	unwrapped, err := f.listUnwrappedCompanies(ctx, scope, record, companies)
-	if err != nil {
-		return err
-	}
-	return f.session.saveMissingWraps(ctx, scope, unwrapped, f.batchTimeout)
-}
-
 // completeUnblocks clears the flags of a namespace's unblocks, after it has saved their wraps in every inner scope.
 func (s *Session) completeUnblocks(ctx context.Context, namespace string, batchTimeout time.Duration) error {
 	record, err := s.newGapFinder(batchTimeout).readScope(ctx, namespace)

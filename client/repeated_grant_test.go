@@ -14,7 +14,7 @@ import (
 // readAfterRepeatedGrant returns the error of the grantee's read of a key that has changed since its put.
 func readAfterRepeatedGrant(t *testing.T, revision rules.Revision, isInvalidated bool) error {
 	c := startCluster(t)
-	c.SetRules(revision)
+	c.selectRules(revision)
 	owner, grantee, key := c.openOperator(0), c.openWorkload(1), testScope+"a"
 	c.putNames(owner, key)
 	c.requireWritten(owner.UpdateMetadata(c.ctx, key, client.MetadataUpdate{CASRequired: new(true)}))

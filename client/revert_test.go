@@ -51,7 +51,7 @@ func TestRollbackWaitsForBulkExpiry(t *testing.T) {
 
 // deleteValueBeforeSwitch returns a version with a lifetime of an hour, whose key now has laterLifetime.
 func (c *testCluster) deleteValueBeforeSwitch(owner *client.Session, laterLifetime time.Duration) client.Secret {
-	c.SetRules(rules.Base)
+	c.selectRules(rules.Base)
 	c.requireWritten(owner.UpdateMetadata(c.ctx, testKey, client.MetadataUpdate{DeleteVersionAfter: new(time.Hour)}))
 	c.requirePut(owner, "value")
 	secret := c.requireValue(owner, "value")
@@ -89,7 +89,7 @@ func TestRollbackReportsNoEstimateAsExpiryTime(t *testing.T) {
 func TestRollbackKeepsExpiryOfCopyDeletedBeforeSwitch(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
-	c.SetRules(rules.Base)
+	c.selectRules(rules.Base)
 	owner := c.openOperator(0)
 	c.requireWritten(owner.UpdateMetadata(c.ctx, testKey, client.MetadataUpdate{DeleteVersionAfter: new(time.Hour)}))
 	c.requirePut(owner, "value")

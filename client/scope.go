@@ -26,7 +26,7 @@ const (
 	// reencryptionBatchBytes unless it has only one.
 	reencryptionBatchSize  = 128
 	reencryptionBatchBytes = 256 << 10
-	// copyRequestCount is what one value costs: its get, its key check, and under protocol version 1 its metadata.
+	// copyRequestCount is the most that one value costs: its get, its key check, and its metadata near the version limit.
 	copyRequestCount = 3
 	// minRequestsPerSecond is the lowest quota.
 	minRequestsPerSecond = 10
@@ -74,9 +74,6 @@ func (s *Session) prepareScopes(
 	}
 	finder := s.newGapFinder(batchTimeout)
 	return runForScopes(ctx, scopes, func(ctx context.Context, scope string) error {
-		if err := finder.completeInheritedRecipients(ctx, scope); err != nil { // It must prevent no grant or removal.
-			s.client.logger.Warn("cannot wrap the data keys that a deleted scope has left", "scope", scope, "error", err)
-		}
 		pending := &reencryption{session: s, scope: scope, batchTimeout: batchTimeout, retries: finder.retries}
 		err := pending.saveValues(ctx)
 		if err == nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -43,8 +44,11 @@ func (s *Session) GetVersion(ctx context.Context, key string, version uint64) (S
 }
 
 // GetDeletedVersion is GetVersion, but also returns the value of a deleted or expired version other than 0 if the
-// session may undelete it. Under protocol version 1, it equals GetVersion.
+// session may undelete it.
 func (s *Session) GetDeletedVersion(ctx context.Context, key string, version uint64) (Secret, error) {
+	if err := s.requireProtocolVersion(ctx, "a deleted value's read", rules.MinServingProtocolVersion, 0); err != nil {
+		return Secret{}, err
+	}
 	query := wire.NewGetQuery(key, version)
 	query.GetGet().IncludesDeleted = true
 	return s.readSecret(ctx, query, 0)

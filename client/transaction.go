@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/envelope"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -155,8 +156,6 @@ type encryptedTransaction struct {
 	// failedIndex is the caller's operation for which encryptOperations has failed.
 	failedIndex int
 	keys        []writeKey
-	// versionConditions are the steps that addVersionConditions has added.
-	versionConditions []*wire.Operation
 	// awaitedKeys are those for which the attempt has called dataKeyCache.startFetch.
 	awaitedKeys []issuerapi.DataKeyName
 }
@@ -201,15 +200,13 @@ func (t *encryptedTransaction) separateInstalls() bool {
 	return true
 }
 
-// hasLostRace reports that a step failed which the attempt has derived from its own reads, and the next may not need.
+// hasLostRace reports that the attempt has installed a data key in a scope that was deleted meanwhile.
 func (t *encryptedTransaction) hasLostRace(recorded *wire.Result) bool {
 	if recorded.Code == wire.Code_CODE_OK || int(recorded.FailedOperationIndex) >= len(t.message.Operations) {
 		return false
 	}
 	step := t.message.Operations[recorded.FailedOperationIndex]
-	isScopeDeleted := recorded.Code == wire.Code_CODE_NAMESPACE_NOT_FOUND &&
-		isInnerScope(step.GetInstallDataKey().GetNamespace())
-	return isScopeDeleted || (recorded.Code == wire.Code_CODE_CONFLICT && slices.Contains(t.versionConditions, step))
+	return recorded.Code == wire.Code_CODE_NAMESPACE_NOT_FOUND && isInnerScope(step.GetInstallDataKey().GetNamespace())
 }
 
 func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation) {
@@ -217,8 +214,10 @@ func (t *encryptedTransaction) appendStep(sourceIndex int, step *wire.Operation)
 }
 
 func (s *Session) encryptOperations(ctx context.Context, transaction *encryptedTransaction, operations []Operation, namespaces []string, initial initialVersions) error {
-	if err := s.addVersionConditions(ctx, transaction, operations); err != nil {
-		return err
+	if slices.ContainsFunc(operations, func(step Operation) bool { return step.keepsVersions || step.keepsExpiry }) {
+		if err := s.requireProtocolVersion(ctx, "the write", rules.MinServingProtocolVersion, 0); err != nil {
+			return err
+		}
 	}
 	check := keyCheck{session: s, transaction: transaction, operations: operations, namespaces: namespaces, scopes: namespaces}
 	if err := check.run(ctx); err != nil {
@@ -307,7 +306,7 @@ func (s *Session) submitUntrackedRequest(
 		err = fmt.Errorf("%w: %w", ErrDenied, err)
 	}
 	if err != nil {
-		return WriteResult{}, nil, err
+		return WriteResult{}, nil, s.explainRefusal(ctx, err)
 	}
 	recorded := outcome.Result
 	result := WriteResult{Sequence: recorded.Sequence, Index: recorded.Index, Versions: getVersions(recorded), Receipt: &Receipt{outcome: outcome}}

@@ -25,11 +25,11 @@ func TestRenewedGrantWithholdsValueThatGranteeHasUndeleted(t *testing.T) {
 	t.Parallel()
 	for _, renewalRevision := range []rules.Revision{rules.Base, rules.Current} {
 		c := startCluster(t)
-		c.SetRules(rules.Base)
+		c.selectRules(rules.Base)
 		owner, key := c.openOperator(0), testScope+"a"
 		grantee := c.undeleteAsGrantee(owner, key)
 		c.requireWritten(owner.RevokeGrant(c.ctx, testScope, grantee.GetID()))
-		c.SetRules(renewalRevision)
+		c.selectRules(renewalRevision)
 		for _, scope := range []string{testScope, key} {
 			c.requireWritten(owner.Grant(c.ctx, scope, grantTo(grantee, client.PermissionRead)))
 			_, err := grantee.Get(c.ctx, key)

@@ -18,6 +18,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/atomicfile"
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/protocol/rules"
 )
 
 const (
@@ -54,8 +55,8 @@ func newDevCommand() *cobra.Command {
 		Long: `Run one replica, --issuers issuers and --gateways gateways for each of the companies org1, org2, ...
 on loopback, until SIGINT or SIGTERM. A process that dies is not restarted.
 
-Run again on the same directory, it resumes the same cluster. The directory holds every company's
-root key, so use this for development only.`,
+Run again on the same directory, it resumes the same cluster, and switches it from protocol version 1
+to the latest. The directory holds every company's root key, so use this for development only.`,
 		Example: "  heptad dev\n  heptad dev --dir /tmp/heptad --replicas 4 --base-port 17400 --rotation-interval 10s",
 		Args:    cobra.NoArgs,
 	}
@@ -191,6 +192,9 @@ func startDevCluster(ctx context.Context, cluster *devcluster.Cluster) (receipt 
 		return receipt, err
 	}
 	defer session.Close()
+	if err := switchDevCluster(ctx, cluster, trust.Members.GetVoters(), session); err != nil {
+		return receipt, fmt.Errorf("switch to protocol version %d: %w", rules.MaxProtocolVersion, err)
+	}
 	firstSecretKey := session.GetCompany() + firstSecretName
 	value := []byte("Saved by heptad dev at " + time.Now().Format(time.RFC3339))
 	result, err := session.Put(ctx, firstSecretKey, value)
@@ -209,6 +213,31 @@ func startDevCluster(ctx context.Context, cluster *devcluster.Cluster) (receipt 
 	defer cancel()
 	_ = cluster.WaitUntilReady(ctx) // A quorum serves, and `heptad status` shows the rest.
 	return result.Receipt.GetInfo(), nil
+}
+
+// switchDevCluster has voters approve the latest protocol version in turn, while the cluster's own accepts no put.
+func switchDevCluster(ctx context.Context, cluster *devcluster.Cluster, voters []int, session *client.Session) error {
+	var approvalErr error // A voter's replica may still be starting, and the other voters may suffice.
+	for turn := 0; ; turn++ {
+		governance, err := session.GetGovernance(ctx)
+		if err != nil {
+			return errors.Join(err, approvalErr)
+		}
+		if governance.ProtocolVersion >= rules.MinServingProtocolVersion {
+			return nil
+		}
+		approvalErr = approveLatestProtocol(ctx, cluster.Companies[voters[turn%len(voters)]].ClientConfigPath)
+	}
+}
+
+func approveLatestProtocol(ctx context.Context, configPath string) error {
+	session, err := client.Open(configPath)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	_, err = session.ApproveChange(ctx, client.NewProtocolChange(rules.MaxProtocolVersion))
+	return err
 }
 
 func removeIfExists(path string) error {

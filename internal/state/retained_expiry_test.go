@@ -9,7 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // undeleteAfterExpiry sends the undelete of a rollback, which executes after the version's explicit expiry.
@@ -37,12 +36,4 @@ func TestUndeleteCanKeepExplicitExpiryThatHasPassed(t *testing.T) {
 	}
 	f, _ = undeleteAfterExpiry(t, rules.Base)
 	require.Zero(t, f.readVersion(1).DeletionTimeNs)
-}
-
-func TestUndeleteKeepsExplicitExpiryUnderProtocolVersion1(t *testing.T) {
-	f, _ := undeleteAfterExpiry(t, rules.Base)
-	version := f.readVersion(1)
-	knownbugtest.ExpectFailure(t, `^Should be true`, func(t require.TestingT) {
-		require.True(t, version.IsDeleted)
-	})
 }

@@ -15,6 +15,8 @@ var (
 	ErrNoQuorum = errors.New("no quorum of replicas answered")
 	// ErrNotAdmitted reports that q replicas refused the session's certificate.
 	ErrNotAdmitted = errors.New("the certificate is expired, revoked or untrusted")
+	// ErrRefused reports that q replicas refused a write for a lasting reason other than its certificate.
+	ErrRefused = errors.New("a quorum of replicas refused the request")
 	// ErrOverloaded reports a request that had no effect, because the host starts such requests faster than
 	// they complete.
 	ErrOverloaded = errors.New("the cluster or this host is overloaded")

@@ -129,6 +129,11 @@ func (n *Node) AdmitRequest(encoded []byte, now time.Time) Admission {
 	return admission
 }
 
+// CheckProtocolVersion is state.Machine.CheckProtocolVersion. It is safe for concurrent use.
+func (n *Node) CheckProtocolVersion(request *operation.Request) error {
+	return n.machine.CheckProtocolVersion(request)
+}
+
 func (e RequestReceived) applyTo(n *Node) {
 	if n.serving.Load().ActiveKey == nil || !n.core.EnqueueRequest(e.signer, e.GatewayCompany, e.Request) {
 		n.effects.RefusedRequests = append(n.effects.RefusedRequests, e.Request)

@@ -37,10 +37,11 @@ func HasExpired(owner *accounting.Account, startTime, now time.Time) bool {
 }
 
 // MayHaveResult reports whether the request is authentic and can have executed. One that executed before it lost its
-// admission, as one that revokes its own signer does, has a result.
+// admission, as one that revokes its own signer does, has a result. So has one that an earlier release has forwarded.
 func MayHaveResult(admission node.Admission) bool {
 	err := admission.Err
-	return err == nil || errors.Is(err, state.ErrNotAdmitted) || errors.Is(err, state.ErrPastDeadline)
+	return err == nil || errors.Is(err, state.ErrNotAdmitted) || errors.Is(err, state.ErrPastDeadline) ||
+		errors.Is(err, state.ErrSwitchRequired)
 }
 
 // ComputeWaitingCost returns what a waiting request holds of accounting.Quotas.WaitingWriteCost.

@@ -1,7 +1,6 @@
 package writeframe
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -13,8 +12,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-var errRefused = errors.New("a quorum of replicas refused the request")
 
 // Ledger holds the writes of one host.
 type Ledger struct {
@@ -135,7 +132,7 @@ func (l *Ledger) ApplyRefusals(a *Attempt, members *membership.MemberList) (isOv
 	case isNotAdmitted:
 		l.refuseSigner(write)
 	case a.refusing.GetCount() >= quorumSize:
-		l.completeOpenWrite(write, errRefused)
+		l.completeOpenWrite(write, hostapi.ErrRefused)
 	default:
 		return false
 	}

@@ -10,6 +10,15 @@ import (
 // name of a revision: 1 is Base. A cluster starts at its genesis record's, and q companies switch on a later one (M9).
 const MaxProtocolVersion = uint32(Current-Base) + 1
 
+// MinServingProtocolVersion is the lowest version under which this build accepts all writes from clients. It still
+// executes every block of an earlier one.
+const MinServingProtocolVersion uint32 = 2
+
+// NewSwitchError returns the end of the error for a request that needs protocolVersion.
+func NewSwitchError(protocolVersion uint32) error {
+	return fmt.Errorf("needs protocol version %d; have q companies run `heptad proposal protocol %[1]d`", protocolVersion)
+}
+
 // ErrUnsupported reports that the cluster has switched to rules that this build lacks.
 var ErrUnsupported = errors.New("unsupported protocol version")
 

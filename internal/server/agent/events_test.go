@@ -13,10 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/server/agent"
 	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 const subscribePath = "sys/events/subscribe/"
@@ -304,16 +302,6 @@ func BenchmarkEvents(b *testing.B) {
 func (f *fixture) testGrantKeepsLastRotationTime(t *testing.T) {
 	expected, actual := readRotationTimesAroundGrants(t, f.Caller, f.session)
 	require.Equal(t, expected, actual)
-}
-
-func TestGrantKeepsLastRotationTimeUnderProtocolVersion1(t *testing.T) {
-	t.Parallel()
-	cluster := endtoend.StartCluster(t, endtoend.Options{HasBaseRules: true})
-	settings := agent.Config{ClientConfigPath: cluster.Companies[0].ClientConfigPath, Timeout: endtoend.OperationTimeout}
-	expected, actual := readRotationTimesAroundGrants(t, agenttest.StartAgent(t, settings), cluster.OpenSession(0))
-	knownbugtest.ExpectFailure(t, `expected: "\d{4}-\S+Z" actual : "\d{4}-\S+Z"`, func(t require.TestingT) {
-		require.Equal(t, expected, actual)
-	})
 }
 
 // readRotationTimesAroundGrants has two first grants copy a value, and requires that a put then changes the time.

@@ -48,8 +48,6 @@ type Credential struct {
 	hasLoginFailure bool
 	// publication is the last complete result of findPublicationTime.
 	publication atomic.Pointer[publication]
-	// deletedSecret is the last version that readDeletedValue has read.
-	deletedSecret atomic.Pointer[client.Secret]
 }
 
 // database is what the credentials with one engine and connection_key share.

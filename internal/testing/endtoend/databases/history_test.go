@@ -16,7 +16,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
 	"github.com/rivenmoor/heptad/internal/server/rotator"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // prepareRollback returns the operations that return the key and the record of rotation to their current values.
@@ -65,24 +64,8 @@ func (f *fixture) testDeleteKeepsEditedFields(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
-func TestCommandEngineUnderProtocolVersion1(t *testing.T) {
-	f := startFixtureWithOptions(t, endtoend.Options{HasBaseRules: true})
-	endtoend.PutValue(t, f.session, "org1/admin/provider", []byte("provider-secret"))
-	runSubtests(t, map[string]func(*testing.T){
-		"DeleteKeepsEditedFields":      f.testDeleteKeepsEditedFields,
-		"EarlierReleasesRecord":        f.testDeleteWithEarlierReleasesRecord,
-		"ChangedRecordKeepsRevocation": f.testChangedRecordKeepsRevocation,
-		"StaysUnreadable":              f.testDeletedValueStaysUnreadableUnderProtocolVersion1,
-	})
-}
-
 func (f *fixture) testDeletedValueStaysUnreadable(t *testing.T) {
 	require.False(t, f.isUndeletedBeforePublication(t))
-}
-
-func (f *fixture) testDeletedValueStaysUnreadableUnderProtocolVersion1(t *testing.T) {
-	isUndeleted := f.isUndeletedBeforePublication(t)
-	knownbugtest.ExpectFailure(t, `^Should be false`, func(t require.TestingT) { require.False(t, isUndeleted) })
 }
 
 // isUndeletedBeforePublication deletes a rotated key, and has a rotator publish it again.

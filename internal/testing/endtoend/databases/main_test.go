@@ -29,10 +29,8 @@ type fixture struct {
 	session *client.Session
 }
 
-func startFixture(t testing.TB) *fixture { return startFixtureWithOptions(t, endtoend.Options{}) }
-
-func startFixtureWithOptions(t testing.TB, options endtoend.Options) *fixture {
-	cluster := endtoend.StartCluster(t, options)
+func startFixture(t testing.TB) *fixture {
+	cluster := endtoend.StartCluster(t, endtoend.Options{})
 	f := &fixture{Cluster: cluster, session: cluster.OpenSession(0)}
 	_, err := f.session.CreateNamespace(endtoend.NewContext(t), "org1/admin")
 	require.NoError(t, err)

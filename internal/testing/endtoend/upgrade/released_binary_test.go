@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,24 +34,45 @@ func startEarlierCluster(t *testing.T) (f *releasedFixture, currentBinary string
 func TestReleasedClusterUpgradesUnderLoad(t *testing.T) {
 	f, currentBinary := startEarlierCluster(t)
 	f.load = endtoend.StartLoad(t, 1, f.OpenSession(0))
-	// With three or four companies upgraded, each quorum has both builds. So a different result or answer fails a command.
-	clientBinaryByUpgradedCount := map[int]string{3: f.oldBinary, 4: currentBinary}
-	for _, member := range endtoend.AllMembers {
+	// The primary hands over to the next member, which refuses the clients' writes and must order the forwarded ones.
+	primary := f.Genesis.Epoch.FindMember(f.GetStatus().Primary)
+	earlyMembers := []int{(primary + 1) % endtoend.ReplicaCount, primary}
+	for _, member := range earlyMembers {
 		f.installBinary(member, currentBinary)
-		if clientBinary, isMixed := clientBinaryByUpgradedCount[member+1]; isMixed {
-			f.runOperations(clientBinary, fmt.Sprint("mixed-", member))
-			f.requireEqualStates()
+	}
+	f.runOperations(f.oldBinary, "mixed")
+	f.requireEqualStates()
+	writes := f.load.Stop()
+	f.load = nil
+	for _, member := range endtoend.AllMembers {
+		if slices.Contains(earlyMembers, member) {
+			continue
+		}
+		f.installBinary(member, currentBinary)
+		// With three or four companies upgraded, each quorum has both builds. So a different answer fails a command.
+		for _, binaryPath := range []string{f.oldBinary, currentBinary} {
+			f.requireOutput(binaryPath, 0, "kv", "export", "org1/mixed", "--format", "json")
+			f.requireOutput(binaryPath, 0, "namespace", "show", "org1/mixed")
 		}
 	}
-	for version := uint32(2); version <= rules.MaxProtocolVersion; version++ {
-		for member := range f.Genesis.Epoch.GetQuorumSize() {
-			f.RequireCommand(member, "proposal", "protocol", fmt.Sprint(version))
-		}
+	f.requireEqualStates()
+	f.switchFromVersion1(endtoend.AllMembers)
+	for member := range f.Genesis.Epoch.GetQuorumSize() {
+		f.RequireCommand(member, "proposal", "protocol", fmt.Sprint(rules.MaxProtocolVersion))
 	}
 	f.runOperations(f.oldBinary, "upgraded")
 	f.requireEqualStates()
-	endtoend.RequireSavedWrites(t, f.session, f.load.Stop())
+	endtoend.RequireSavedWrites(t, f.session, writes)
 	endtoend.RequireValue(t, f.session, releasedKey, []byte("value"))
+}
+
+// switchFromVersion1 runs the command that the refusal of a put names, as q of members.
+func (f *releasedFixture) switchFromVersion1(members []int) {
+	_, err := runBinary(f.newBinary, f.Directory, 0, "kv", "put", "org1/default/refused", "value", "--timeout", "1m")
+	require.ErrorContains(f.t, err, "`heptad proposal protocol 2`")
+	for _, member := range members[:f.Genesis.Epoch.GetQuorumSize()] {
+		f.requireOutput(f.newBinary, member, "proposal", "protocol", "2")
+	}
 }
 
 // revokeAuthorities revokes as many new CAs of a member as an epoch lists.
@@ -95,6 +117,7 @@ func TestReleasedClusterWithLongEpochServesAgain(t *testing.T) {
 	}
 	f.WaitUntilServing(correctMembers...)
 	endtoend.RequireValue(t, f.OpenSession(0), releasedKey, []byte("value"))
+	f.switchFromVersion1(correctMembers)
 	endtoend.PutValue(t, f.OpenSession(1), "org2/default/upgraded", []byte("value"))
 
 	// A suspension removes the member's fingerprints from the epoch, which the released client then accepts.

@@ -31,7 +31,9 @@ func (f *fixture) installBinary(member int, binaryPath string) {
 		f.startProcess(process, binaryPath)
 	}
 	f.WaitUntilServing(member)
-	f.load.WaitForProgress(2)
+	if f.load != nil {
+		f.load.WaitForProgress(2)
+	}
 }
 
 func (f *fixture) startProcess(process *devcluster.Process, binaryPath string) {
