@@ -11,7 +11,8 @@ const (
 	maxTimeoutDoubles = 3
 	// A snapshot part is read from disk and is larger than a log range, so its timeout is longer.
 	partTimeoutDoubles = 2
-	// maxValuesTimeout bounds the wait for a repair. The base timeout grows with the very suspension that the repair ends.
+	// maxValuesTimeout bounds the wait for a repair, by values or by parts. The base timeout grows with the very
+	// suspension that the repair ends.
 	maxValuesTimeout = 2 * time.Second
 )
 
@@ -130,6 +131,10 @@ func (f *Fetcher) getRequestTimeout(kind requestKind) time.Duration {
 	case rangeRequest:
 		return f.computeTimeout(f.log.failureCount)
 	case partRequest:
+		// Only a transfer that replaces a damaged state is not ahead of the log. After a stall, the disks may be slow.
+		if f.transfer != nil && f.transfer.Sequence <= f.Core.GetHead().Sequence && !f.hasTransferStalled {
+			return min(f.computeTimeout(partTimeoutDoubles), maxValuesTimeout)
+		}
 		return f.computeTimeout(partTimeoutDoubles)
 	default:
 		return min(f.computeTimeout(1), maxValuesTimeout)

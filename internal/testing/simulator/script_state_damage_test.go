@@ -165,7 +165,18 @@ func TestPeersRetainCheckpointThatQuorumStates(t *testing.T) {
 
 func TestLaterCheckpointReplacesValueThatNoPeerHas(t *testing.T) {
 	t.Parallel()
-	s, allowRepair := suspendThreeReplicas(t, 1)
+	requireReplacementByLaterCheckpoint(t, 1, stepTimeout)
+}
+
+// The damaged replicas first ask each other for their checkpoint. Their suspended execution raises the base timeout
+// before that transfer has stalled.
+func TestC7SuspendedExecutionDoesNotExtendTransferFromDamagedPeers(t *testing.T) {
+	t.Parallel()
+	requireReplacementByLaterCheckpoint(t, 2, 15*time.Second)
+}
+
+func requireReplacementByLaterCheckpoint(t *testing.T, laterCheckpointCount int, timeout time.Duration) {
+	s, allowRepair := suspendThreeReplicas(t, laterCheckpointCount)
 	for member := range 4 { // A restart keeps only the latest checkpoint.
 		s.Kill(member)
 		s.Start(member)
@@ -173,12 +184,12 @@ func TestLaterCheckpointReplacesValueThatNoPeerHas(t *testing.T) {
 	require.Greater(t, s.GetStatus(4).ExecutedSequence, s.GetStatus(0).CheckpointSequence)
 	allowRepair()
 	var executedSequence uint64
-	waitUntil(t, s, func() bool {
+	require.NoError(t, s.RunUntil(timeout, func() bool {
 		sequence := s.machines[4].process.node.GetExecutedSequence()
 		require.GreaterOrEqual(t, sequence, executedSequence, "reads must not see the state of the checkpoint")
 		executedSequence = sequence
 		return len(s.GetNotices(node.NoticeSnapshotInstalled)) >= 3
-	})
+	}))
 	requireVersion(t, s, 1, 1)
 	requireRepairWithoutRecovery(t, s)
 }
