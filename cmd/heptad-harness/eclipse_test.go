@@ -172,6 +172,7 @@ func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing
 			require.ErrorIs(t, writeErr, client.ErrNoQuorum, "P1 violated: an eclipsed client accepted a receipt")
 		}
 		// With independent requests, the host sees only the statements that its gateway has put into a decision.
+		// The simulator's TestQ2OneStatementFewerThanQuorumDecidesNothing has a gateway that puts q-1 there.
 		hasMatches := strings.Contains(err.Error(), fmt.Sprintf("matching replies: %d;", matchCount))
 		if hasMatches || buildinfo.UsesExchange {
 			staleMatchCount++

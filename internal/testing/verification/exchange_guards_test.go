@@ -48,6 +48,12 @@ var exchangeGuards = []guard{
 		forceFalse(hostPackage+"/decision.go", "!c.key.VerifyTag(&digest, tag)"),
 	},
 	{
+		"q2_read_accepted_on_q_minus_1", "TestQ2OneStatementFewerThanQuorumDecidesNothing",
+		"linearizability at .*P2 violated",
+		replaceText(hostPackage+"/decision.go", "\n\tif !h.hasQuorum(counted) {",
+			"\n\tif !h.hasQuorum(counted) && !(isMutated && counted.GetCount() == h.members.GetQuorumSize()-1) {"),
+	},
+	{
 		"p2_reads_share_a_decision", "TestP2ReadDoesNotShareTheAnswerOfAnEarlierRequest", "linearizability at",
 		insertBefore(hostPackage+"/decision.go", "hadProgress := b.hasProgress", `for _, other := range h.batches {
 			for _, o := range other.operations {
