@@ -33,6 +33,10 @@ const (
 	maxExtraLifetime = 4 * time.Second
 	// maxTransferDuration is about that of four of the longest results at the minimum rate.
 	maxTransferDuration = 2 * time.Minute
+	// A batch stays open while its bytes move at 4 KiB per second, with gaps of up to maxTransferGap. Its repetition
+	// would cross the same link. The timeout is unaffected, so a copy bypasses a gateway that imitates a slow link.
+	slowLinkTimePerByte = time.Second >> 12
+	maxTransferGap      = 5 * time.Second
 )
 
 type batchState int
@@ -69,7 +73,9 @@ type batch struct {
 	timeout                         time.Duration
 	// transferBytes is how much of arriving messages has extended the deadlines.
 	transferBytes int
-	resendCount   int
+	// unsentBytes is what the connection had yet to send when a large write last reached its expiryTime.
+	unsentBytes int
+	resendCount int
 	// These are for calls. subscriptionVersion is that of the host at their start.
 	handshakeCount      int
 	subscriptionVersion uint64
@@ -135,11 +141,12 @@ func (h *Host) startTimers(b *batch) {
 }
 
 // HandleProgress reports that byteCount further bytes of a long message have arrived on connection. They extend the
-// deadlines of the requests that may have such an answer, at the minimum rate. It has no effects.
+// deadlines of the requests that may have such an answer. It has no effects.
 func (h *Host) HandleProgress(now time.Time, connection *Connection, byteCount int) {
+	previousTime := connection.progressTime
 	h.now, connection.progressTime, connection.receiveTime = now, now, now
-	extend := func(deadline time.Time, limit time.Duration) time.Time {
-		return deadline.Add(max(0, min(time.Duration(byteCount)*timePerByte, now.Add(limit).Sub(deadline))))
+	extend := func(deadline time.Time, allowancePerByte, limit time.Duration) time.Time {
+		return deadline.Add(max(0, min(time.Duration(byteCount)*allowancePerByte, now.Add(limit).Sub(deadline))))
 	}
 	for _, b := range h.batches {
 		isOnConnection := b.original.connection == connection || b.spare.connection == connection
@@ -148,9 +155,12 @@ func (h *Host) HandleProgress(now time.Time, connection *Connection, byteCount i
 			continue
 		}
 		b.transferBytes += byteCount
-		b.expiryTime = extend(b.expiryTime, minBatchLifetime)
+		if now.Sub(b.startTime) < maxTransferDuration {
+			gap := now.Sub(getLaterTime(previousTime, b.startTime))
+			b.expiryTime = extend(b.expiryTime, slowLinkTimePerByte, min(minBatchLifetime+2*gap, maxTransferGap))
+		}
 		if b.original.connection == connection && b.original.class == wire.RequestClass_REQUEST_CLASS_BULK {
-			b.deadline = extend(b.deadline, b.timeout)
+			b.deadline = extend(b.deadline, timePerByte, b.timeout)
 		}
 	}
 }
@@ -220,8 +230,10 @@ func (h *Host) advanceSentBatch(b *batch) {
 		h.sendOriginal(b)
 		return
 	case b.control == nil && h.isDue(b.expiryTime) && !b.race.isUndecided && !h.awaitsCopy(b):
-		h.expireBatch(b)
-		return
+		if !h.extendUpload(b) {
+			h.expireBatch(b)
+			return
+		}
 	}
 	if b.state == batchSent && h.isGatewayHung(b) {
 		b.deadline = h.now
@@ -250,6 +262,21 @@ func (h *Host) isGatewayHung(b *batch) bool {
 	return h.isProbeOverdue(connection, b.startTime.Add(writeProbeDelay), minTimeout)
 }
 
+// extendUpload postpones the expiry of a large write whose connection is still sending, and reports whether it has.
+func (h *Host) extendUpload(b *batch) bool {
+	isLargeWrite := b.attempt != nil && b.original.byteCount > exchange.MaxSmallItemBytes
+	if !isLargeWrite || !b.original.isPending() || h.now.Sub(b.startTime) >= maxTransferDuration {
+		return false
+	}
+	unsentBytes := b.original.connection.outbox.Sink.GetQueuedBytes()
+	if unsentBytes == b.unsentBytes {
+		return false
+	}
+	b.unsentBytes, b.expiryTime = unsentBytes, h.now.Add(maxTransferGap)
+	h.scheduleDeadline(b.expiryTime)
+	return true
+}
+
 // awaitsCopy reports a repetition that stays open for the budget's next grants. A gateway that ends every request could
 // otherwise have them all spent on further repetitions through itself (F1).
 func (h *Host) awaitsCopy(b *batch) bool {
@@ -260,7 +287,7 @@ func (h *Host) awaitsCopy(b *batch) bool {
 // because the gateway may have feigned that cause.
 func (h *Host) resendIfUseful(b *batch) {
 	original := &b.original
-	if b.state != batchOverdue && !original.needsResend {
+	if b.state != batchOverdue && !original.needsResend && !h.hasWaitedForSpareMember(b) {
 		return
 	}
 	trusted := h.channels.getTrusted()
@@ -276,6 +303,15 @@ func (h *Host) resendIfUseful(b *batch) {
 		b.resendCount++
 		h.sendRequest(b, original, h.gateways.current)
 	}
+}
+
+// hasWaitedForSpareMember reports a request that is late but for the allowance for its proofs, although a member that
+// it has not asked has accepted a later proof. A new host asks only its first q channels, of which one may be
+// Byzantine.
+func (h *Host) hasWaitedForSpareMember(b *batch) bool {
+	hasSpareMember := h.channels.authenticated&h.voters&^b.original.members != 0
+	isFirstRequest := b.original.hasProofs && b.original.class == wire.RequestClass_REQUEST_CLASS_SESSION
+	return hasSpareMember && isFirstRequest && b.control == nil && h.isDue(b.deadline.Add(-workAllowance))
 }
 
 func (h *Host) countLateOperations(b *batch) {

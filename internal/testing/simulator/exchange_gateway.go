@@ -76,6 +76,7 @@ func (e *exchangeGateway) acceptHost(sender *client) *socket {
 	dialed, accepted := g.newHostSockets()
 	dialed.site = s.getHostSite(getClientMember(sender))
 	c := &exchangeConnection{itemSocket: &itemSocket{socket: accepted}, gateway: e, client: sender}
+	c.hostLink = &sender.exchange.downlink
 	c.filter = func(message []byte) []byte { return c.interceptItems(message, toHost) }
 	c.core = e.AddHost(s.GetTime(), c.itemSocket)
 	c.handleMessage = func(message []byte) {

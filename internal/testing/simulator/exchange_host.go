@@ -14,13 +14,15 @@ type exchangeHost struct {
 	client     *client
 	sessions   []*host.Session // By key.
 	// gateways has the gateway of each connection that is open.
-	gateways map[*host.Connection]*gatewayMachine
+	gateways         map[*host.Connection]*gatewayMachine
+	uplink, downlink hostLink
 	// onEffects may be nil.
 	onEffects func(*host.Effects)
 }
 
 func (s *Simulation) newExchangeHost(sender *client, config host.Config) *exchangeHost {
 	h := &exchangeHost{simulation: s, client: sender, gateways: map[*host.Connection]*gatewayMachine{}}
+	h.uplink.limit, h.downlink.limit = &sender.uplink, &sender.downlink
 	config.Driver, config.GatewayCount = h, len(s.listOwnGatewayIndexes(getClientMember(sender)))
 	h.Host = host.New(config)
 	for _, key := range sender.keys {
@@ -80,9 +82,13 @@ func (h *exchangeHost) DialGateway(connection *host.Connection) {
 		s.flushClient(sender)
 	}
 	s.dialGateway(sender, target, end, func(g *gatewayProcess) {
-		conn := &itemSocket{socket: g.exchange.acceptHost(sender), filter: h.filterSentItems}
+		conn := &itemSocket{socket: g.exchange.acceptHost(sender), filter: h.filterSentItems, hostLink: &h.uplink}
+		conn.handleProgress = func(byteCount int) { h.HandleProgress(s.GetTime(), connection, byteCount) }
 		conn.isBlocked, conn.handleClose = func() bool { return sender.isPaused }, func() { end(errSocketClosed) }
 		conn.handleMessage = func(message []byte) {
+			if sender.blockedMembers != 0 {
+				message = filterItems(message, h.dropBlockedNotice)
+			}
 			s.traceItems(sender.name, target.name, message)
 			if h.HandleMessage(s.GetTime(), connection, message) != nil {
 				conn.Close()
@@ -95,6 +101,15 @@ func (h *exchangeHost) DialGateway(connection *host.Connection) {
 		}
 		s.flushClient(sender)
 	})
+}
+
+// dropBlockedNotice applies client.blockedMembers to the notices that answer no row. The member drops the rows.
+func (h *exchangeHost) dropBlockedNotice(received item) []item {
+	notice := decodeItem[wire.Notice](received, exchange.KindNotice)
+	if notice != nil && notice.Number == 0 && h.client.blockedMembers.Has(int(notice.Member)) {
+		return nil
+	}
+	return []item{received}
 }
 
 // filterSentItems tells the model of the host's writes.

@@ -58,7 +58,7 @@ func filterItems(message []byte, replace func(item) []item) (filtered []byte) {
 	return filtered
 }
 
-// itemSocket implements exchange.Sink. No message overtakes a bulk one.
+// itemSocket implements exchange.Sink. Only on a hostLink does a message overtake a bulk one.
 type itemSocket struct {
 	*socket
 	// filter, if not nil, returns what is sent instead of a message.
@@ -67,10 +67,15 @@ type itemSocket struct {
 	flush func()
 	// limited, if not nil, is the same socket behind a limit on its bandwidth.
 	limited *packetSocket
+	// hostLink is set at both ends of a host's connection.
+	hostLink *hostLink
 }
 
 // GetQueuedBytes returns what waits for the limit on the bandwidth.
 func (k *itemSocket) GetQueuedBytes() (byteCount int) {
+	if k.hostLink.isLimited() {
+		return k.hostLink.getQueuedBytes(k)
+	}
 	if k.limited != nil {
 		for _, message := range k.limited.shaped {
 			byteCount += len(message)
@@ -90,6 +95,10 @@ func (k *itemSocket) SendBulk(message []byte) { k.Send(message) }
 
 func (k *itemSocket) sendUnfiltered(message []byte) {
 	if len(message) == 0 || k.isClosed {
+		return
+	}
+	if k.hostLink.isLimited() {
+		k.hostLink.addMessage(k, bytes.Clone(message))
 		return
 	}
 	if k.limited != nil {

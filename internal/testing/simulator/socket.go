@@ -33,6 +33,8 @@ type socket struct {
 	alterMessage  func(encoded []byte) [][]byte
 	handleMessage func(encoded []byte)
 	handleClose   func()
+	// handleProgress, if set, gets the size of each part of a message that a hostLink has not completed.
+	handleProgress func(byteCount int)
 
 	// A nil message is the end of the stream.
 	queued, unflushed, unread [][]byte
