@@ -299,6 +299,8 @@ func (h *Host) resendIfUseful(b *batch) {
 	canRepeat := original.needsResend && b.resendCount <= h.members.GetVoterCount()-h.members.GetQuorumSize()
 	// A host avoids f members at most, so a resend with more is free, and does not compete with the copies.
 	avoidsMore := canRepeat && original.connection.gateway.getAvoidedMembers(h.now).GetCount() > original.avoidedCount
+	// The newest batch gets the budget first, so periodic probes would leave none for the copies of older ones.
+	canRepeat = canRepeat && b.probe == nil
 	if hasNewChannel || avoidsMore || (canRepeat && h.takeRepetition(b.lane.getPurpose(), repairPriority)) {
 		b.resendCount++
 		h.sendRequest(b, original, h.gateways.current)

@@ -87,7 +87,7 @@ func (t *probeTally) recordQuorum(members quorum.MemberSet, epoch *membership.Ep
 func (h *Host) advanceProbe(b *batch) bool {
 	tally, pending := b.probe, b.original.members&^b.probe.answered
 	if tally.probe.Epoch == nil {
-		if !h.isDue(b.expiryTime) {
+		if !h.isDue(b.expiryTime) || b.race.isUndecided { // A standby is replaced only if its copy has failed.
 			return false
 		}
 		h.applyReadRefusals(b, &b.original, true)

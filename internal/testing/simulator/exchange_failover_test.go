@@ -177,3 +177,31 @@ func TestR6WatchFollowsItsKeyBesideByzantineGatewaysAndTwoByzantineMembers(t *te
 		})
 	}
 }
+
+// The newest batch gets the budget first, and that is always a probe.
+func TestF1ProbesDoNotKeepAHostAtAGatewayThatEndsEveryRequest(t *testing.T) {
+	t.Parallel()
+	s := startExchangeCluster(t)
+	sender := s.clients[0]
+	endRequests := func(c *exchangeConnection, original item, _ direction) bool {
+		content := decodeContent(original)
+		if content != nil {
+			end := &wire.RequestEnd{Number: content.Number, Reason: wire.EndReason_END_REASON_NO_QUORUM}
+			c.injectItem(0, buildItem(exchange.KindRequestEnd, end), toHost)
+		}
+		return content == nil
+	}
+	for _, target := range s.listGateways() {
+		target.tamperItem = endRequests
+	}
+	s.scheduleEvery(probeInterval, func() { s.startProbe(sender) })
+	write := s.Put(0)
+	require.NoError(t, s.RunFor(10*time.Second)) // This spends the budget.
+	repairGateways(s.listGateways()...)
+	for connection, target := range sender.exchange.gateways {
+		if target.tamperItem = dropItems; connection == sender.exchange.GetCurrentGateway() {
+			target.tamperItem = endRequests
+		}
+	}
+	require.NoError(t, s.RunUntil(3*time.Second, func() bool { return write.IsDone }), "F1 violated")
+}
