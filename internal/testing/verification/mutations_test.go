@@ -39,7 +39,8 @@ type detector struct {
 
 var mutations = slices.Concat(
 	responderMutations,
-	protocolMutations, requestPathMutations, authenticationMutations, grantMutations, watchMutations,
+	protocolMutations, requestPathMutations, selectedPathMutations,
+	authenticationMutations, grantMutations, watchMutations,
 	escrowMutations,
 )
 
@@ -137,19 +138,6 @@ var protocolMutations = []mutation{
 			"cmp.Compare(r.sequence, other.sequence), cmp.Compare(r.view, other.view)",
 		}},
 		detectors: []detector{{consensusPackage, "TestLockOfLaterViewOutranksHigherSequence", "O4 violated"}},
-	},
-	{
-		name:      "read_accepted_on_f_plus_1",
-		edits:     []edit{{"internal/protocol/quorum/read.go", "quorumSize, reason := t.memberList.GetQuorumSize()", "quorumSize, reason := t.memberList.GetFaultCount()+1"}},
-		detectors: []detector{{simulatorPackage, "TestStaleMinorityCannotAnswerRead", "linearizability at .*P2 violated"}},
-	},
-	{
-		name:  "not_found_without_last_change",
-		edits: []edit{{"internal/protocol/quorum/read.go", "*t.getStatement(first) == *t.getStatement(second)", "t.getStatement(first).GetResultDigest() == t.getStatement(second).GetResultDigest()"}},
-		detectors: []detector{
-			{quorumPackage, "TestR4NotYetCreatedDoesNotMatchDeleted", "R4 violated"},
-			{simulatorPackage, "TestR4AbsenceBeforeCreationDoesNotMatchAbsenceAfterDeletion", "linearizability at .*R4 violated"},
-		},
 	},
 	{
 		name:      "execution_reads_wall_clock",
