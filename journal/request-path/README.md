@@ -71,3 +71,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2683-shares-of-a-gateway](2683-shares-of-a-gateway.md) | One party's share of a gateway's windows, slots and memory |
 | [2600-the-change-of-the-default](2600-the-change-of-the-default.md) | What the tests and scripts of streams found on independent requests |
 | [2601-an-upgrade-with-an-outage](2601-an-upgrade-with-an-outage.md) | The upgrade across the change of the client protocol |
+| [2882-a-stale-refusal-failed-later-writes](2882-a-stale-refusal-failed-later-writes.md) | A stale refusal failed later writes (seed 6161100459), and reads that held up a repetition (seed 7000100654) |

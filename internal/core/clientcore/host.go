@@ -128,9 +128,7 @@ func NewHost(config Config) *Host {
 	h.writes = writeframe.Ledger{
 		ClusterID: config.ClusterID, HostKey: config.HostKey, Random: source,
 		CompleteWrite: func(write *writeframe.Write, err error) { h.completeOperation(getOperation(write), err) },
-		RefuseSession: func(write *writeframe.Write) {
-			h.failWaitingOperations(&getOperation(write).session.flows[companyWrites], hostapi.ErrNotAdmitted)
-		},
+		RefuseSession: h.refuseWaitingWrites,
 	}
 	h.selectors[smallReads].MinTimeout, h.selectors[bulkReads].MinTimeout = minTimeout, minTimeout*quorum.BulkTimeoutFactor
 	for kind := range companyWrites {

@@ -81,6 +81,17 @@ func (h *Host) StartWrite(now time.Time, session *Session, write *Write) {
 	h.startOperation(&write.Operation, session, target)
 }
 
+func (h *Host) refuseWaitingWrites(write *writeframe.Write, signTime time.Time) {
+	flow := &getOperation(write).session.flows[companyWrites]
+	for !flow.IsEmpty() {
+		waiting, _ := flow.Peek()
+		if waiting.startTime.After(signTime) {
+			return
+		}
+		h.completeOperation(waiting, ErrNotAdmitted)
+	}
+}
+
 // sendWriteFrame takes the result of peekOperation.
 func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 	frame := &writeFrame{lane: source, startTime: h.now, sendTime: h.now, attemptInterval: minAttemptInterval}
@@ -101,7 +112,7 @@ func (h *Host) sendWriteFrame(source *lane, first *Operation) {
 
 func (h *Host) startAttempt(frame *writeFrame) {
 	attempt := &writeAttempt{frame: frame, sendTime: h.now, transitTime: h.now}
-	attempt.Attempt = h.writes.SignAttempt(frame.writes)
+	attempt.Attempt = h.writes.SignAttempt(h.now, frame.writes)
 	attempt.message.Write = attempt.Request.Encoded
 	attempt.collector = quorum.NewWrite(h.config.ClusterID, h.members, h.verifier, attempt.Request)
 	recipients := h.getUsableMembers() &^ h.findMembersInTransit(frame.attempts)

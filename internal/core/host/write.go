@@ -36,9 +36,16 @@ func (h *Host) completeWrite(write *writeframe.Write, err error) {
 	h.completeOperation(&write.GetHolder().(*Write).Operation, err)
 }
 
-func (h *Host) refuseWaitingWrites(write *writeframe.Write) {
+func (h *Host) refuseWaitingWrites(write *writeframe.Write, signTime time.Time) {
 	session := write.GetHolder().(*Write).session
-	h.failFlow(session.getFlow(session.writeLane), hostapi.ErrNotAdmitted)
+	flow := session.getFlow(session.writeLane)
+	for !flow.IsEmpty() {
+		waiting, _ := flow.Peek()
+		if waiting.startTime.After(signTime) {
+			return
+		}
+		h.completeOperation(waiting, hostapi.ErrNotAdmitted)
+	}
 }
 
 // fillWriteBatch takes the result of peekOperation, and signs an attempt. A write that was sent before gets a new one,
@@ -51,7 +58,7 @@ func (h *Host) fillWriteBatch(b *batch, source *operationFlow, first *Operation)
 			break
 		}
 	}
-	attempt := h.writes.SignAttempt(frame.Writes)
+	attempt := h.writes.SignAttempt(h.now, frame.Writes)
 	b.attempt = &attempt
 }
 

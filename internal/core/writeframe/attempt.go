@@ -21,9 +21,9 @@ type Ledger struct {
 	Random *rand.ChaCha8
 	// CompleteWrite ends a write that is not done, and calls EndWrite.
 	CompleteWrite func(write *Write, err error)
-	// RefuseSession fails the writes that wait behind one that was not admitted. Each would take a frame for the same
-	// result.
-	RefuseSession func(write *Write)
+	// RefuseSession fails the writes that wait behind one that was not admitted, if they had started by signTime. Each
+	// would take a frame for the same result. The refusals may precede the start of a later write, which needs its own.
+	RefuseSession func(write *Write, signTime time.Time)
 
 	// sent holds the writes that were sent and are not done. expiryTime is not after the expiry of any of them.
 	sent       []*Write
@@ -37,7 +37,8 @@ type Attempt struct {
 	// UnknownSigner have refused the attempt because their log lacks a certificate.
 	UnknownSigner quorum.MemberSet
 
-	signers []*Signer
+	signTime time.Time
+	signers  []*Signer
 	// refusing have refused it for good, and notAdmitted among them for its certificate.
 	refusing, notAdmitted quorum.MemberSet
 	// blamed holds the indexes of the writes that refusals have named.
@@ -45,8 +46,8 @@ type Attempt struct {
 }
 
 // SignAttempt signs the writes of a frame. A single one needs no delegation, so its session signs it.
-func (l *Ledger) SignAttempt(writes []*Write) Attempt {
-	attempt := Attempt{Writes: writes, signers: make([]*Signer, len(writes))}
+func (l *Ledger) SignAttempt(now time.Time, writes []*Write) Attempt {
+	attempt := Attempt{Writes: writes, signTime: now, signers: make([]*Signer, len(writes))}
 	parts, bodies := make([]wire.RequestBody, len(writes)), make([]*wire.RequestBody, len(writes))
 	for index, write := range writes {
 		signer, body := write.holder.GetSigner(), &parts[index]
@@ -130,7 +131,7 @@ func (l *Ledger) ApplyRefusals(a *Attempt, members *membership.MemberList) (isOv
 		return (a.UnknownSigner | a.refusing).GetCount() > faultCount
 	case (isNotAdmitted || a.UnknownSigner.GetCount() > faultCount) && a.canCertificateHelp(0):
 	case isNotAdmitted:
-		l.refuseSigner(write)
+		l.refuseSigner(write, a.signTime)
 	case a.refusing.GetCount() >= quorumSize:
 		l.completeOpenWrite(write, hostapi.ErrRefused)
 	default:
@@ -158,16 +159,16 @@ func (l *Ledger) ApplyOutcome(a *Attempt, outcome *quorum.WriteOutcome) {
 		case a.canCertificateHelp(index):
 			write.needsOwnFrame, a.signers[index].isInLog = true, false
 		default:
-			l.refuseSigner(write)
+			l.refuseSigner(write, a.signTime)
 		}
 	}
 }
 
 // refuseSigner takes a write that was not admitted with its session's current certificate.
-func (l *Ledger) refuseSigner(write *Write) {
+func (l *Ledger) refuseSigner(write *Write, signTime time.Time) {
 	l.completeOpenWrite(write, hostapi.ErrNotAdmitted)
 	write.holder.GetSigner().isRefused = true
-	l.RefuseSession(write)
+	l.RefuseSession(write, signTime)
 }
 
 func (l *Ledger) completeOpenWrite(write *Write, err error) {

@@ -128,11 +128,3 @@ func TestWriteOfHostWithFastClockEndsWithinTwoMinutes(t *testing.T) {
 		require.Nil(t, write.recordedResult)
 	})
 }
-
-func TestWritesSucceedInSeedsWithUnconfirmedCauses(t *testing.T) {
-	t.Parallel()
-	require.Nil(t, RunSeed(DrawOptions(7000100654)).Failure) // Its schedule has changed, and its cause has not been fixed.
-	failure := RunSeed(DrawOptions(6161100459)).Failure
-	const expected = `c4/write3 ended with an error: the certificate is expired`
-	knownbugtest.ExpectFailure(t, expected, func(t require.TestingT) { require.Nil(t, failure) })
-}

@@ -288,3 +288,11 @@ func TestC4ReplicaDoesNotWaitForDecisionThatItsPeersLost(t *testing.T) {
 	}
 	requireSavedPut(t, s, 1)
 }
+
+// These seeds failed with all of their drawn options. The second passes only because its schedule has changed.
+func TestWritesSucceedInSeedsWithAllOptions(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{6161100459, 7000100654} {
+		require.Nil(t, RunSeed(DrawOptions(seed)).Failure, "seed=%d", seed)
+	}
+}
