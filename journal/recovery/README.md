@@ -48,3 +48,5 @@ Replicas that are behind, or that start on an old or empty disk. [The main index
 | [2023-rebuild-refuses-correct-peers](2023-rebuild-refuses-correct-peers.md) | A rebuilding replica of a restored cluster refused correct peers (seed 3200012935, closed by 2201) |
 | [2201-one-retention-invariant](2201-one-retention-invariant.md) | One retention invariant, and an echo before a snapshot is installed |
 | [2203-replay-cannot-skip-checkpoints](2203-replay-cannot-skip-checkpoints.md) | A replay cannot skip checkpoints, because the digest depends on each (open) |
+| [2880-a-replay-waited-for-its-checkpoints](2880-a-replay-waited-for-its-checkpoints.md) | A replay waited for checkpoints that were paced for a voter |
+| [2881-a-replaying-replica-suspected-the-primary](2881-a-replaying-replica-suspected-the-primary.md) | A replaying replica suspected a correct primary |

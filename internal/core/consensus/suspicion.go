@@ -43,7 +43,9 @@ func (c *Core) advancePacemaker() pacemaker.Ticks {
 		return c.pacemaker.GetTicks()
 	}
 	wait := pacemaker.Wait{Bottleneck: c.monitor.bottleneck, TransferAllowance: c.getTransferAllowance()}
-	if c.signer == nil || c.isPaused || c.isBacklogFull() || c.arePreparesPaused {
+	// That far behind, the replica gets no proposal, and cannot tell which of its requests the primary has ordered.
+	isReplaying := c.logFetchSequence > c.head.Sequence+holdBlockCount
+	if c.signer == nil || c.isPaused || c.isBacklogFull() || c.arePreparesPaused || isReplaying {
 		wait.Bottleneck = pacemaker.BottleneckSelf
 	}
 	if c.voting.hasTip && !c.isAwaitingCommit() {

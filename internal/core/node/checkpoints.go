@@ -119,6 +119,7 @@ func (n *Node) persistNextCheckpoint() {
 	checkpoints.isPersisting = true
 	checkpoint := checkpoints.pending[0]
 	checkpoint.Pause = checkpoints.pacer.pauseCheckpoint
+	checkpoint.IsUrgent = checkpoint.IsUrgent || n.isFarBehind()
 	n.outbox.RunAfterSync(func() {
 		n.startJob(CheckpointLane, func() (func(), error) {
 			snapshot, err := checkpoint.Persist()

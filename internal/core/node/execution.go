@@ -12,8 +12,12 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// executionBatchBytes bounds one execution job, so that a backlog does not delay the first replies.
-const executionBatchBytes = 256 << 10
+const (
+	// executionBatchBytes bounds one execution job, so that a backlog does not delay the first replies.
+	executionBatchBytes = 256 << 10
+	// replayBatchBytes replaces it while nobody waits for the replies, because the lane is idle between two jobs.
+	replayBatchBytes = 2 << 20
+)
 
 // executionState tracks the committed blocks on their way through the state machine.
 type executionState struct {
@@ -51,6 +55,12 @@ func (n *Node) releaseDecisions(sequence uint64) {
 	n.execution.releasedSequence = max(n.execution.releasedSequence, sequence)
 }
 
+// isFarBehind reports that a correct member has executed a block that this replica is too far behind to prepare (O1).
+// No current vote or reply then waits for its disk or its cores, so the replay may use them freely.
+func (n *Node) isFarBehind() bool {
+	return n.fetcher.GetConfirmedSequence() > n.execution.head.Sequence+consensus.MaxUnexecutedBlockCount
+}
+
 func (n *Node) executeNextBatch() {
 	ready := n.execution.committed[:n.execution.releasedSequence-n.execution.head.Sequence]
 	if n.repair.isExecutionSuspended || n.isReplacingState() {
@@ -61,6 +71,10 @@ func (n *Node) executeNextBatch() {
 	}
 	n.execution.jobStartTime = n.clock.Now
 	machine, epochDigest := n.machine, n.getEpoch().Digest
+	maxBatchBytes := executionBatchBytes
+	if n.isFarBehind() {
+		maxBatchBytes = replayBatchBytes
+	}
 	n.startJob(ExecutionLane, func() (func(), error) {
 		var batch []executedBlock
 		byteCount := 0
@@ -80,7 +94,7 @@ func (n *Node) executeNextBatch() {
 				executed.results = operation.NewBlockResults(epochDigest, block, execution.Results)
 			}
 			batch = append(batch, executed)
-			if byteCount += len(block.Encoded); byteCount >= executionBatchBytes || execution.Checkpoint != nil {
+			if byteCount += len(block.Encoded); byteCount >= maxBatchBytes || execution.Checkpoint != nil {
 				break
 			}
 		}
@@ -117,6 +131,8 @@ func (n *Node) finishBatch(batch []executedBlock) {
 		n.effects.AuditBatches = append(n.effects.AuditBatches, executed.AuditBatches...)
 		n.effects.DeniedWrites = append(n.effects.DeniedWrites, executed.DeniedWrites...)
 		if executed.Checkpoint != nil {
+			// The last checkpoints of a replay would otherwise make execution wait again.
+			executed.Checkpoint.IsUrgent = n.isFarBehind()
 			n.checkpoints.pending = append(n.checkpoints.pending, executed.Checkpoint)
 			n.backups.recordRequests(executed.CheckpointRequesters, executed.Head.Sequence)
 			if len(executed.CheckpointRequesters) > 0 {

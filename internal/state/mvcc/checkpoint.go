@@ -37,7 +37,9 @@ type PendingCheckpoint struct {
 	Sequence uint64
 	// Pause, if set, is called by Persist after about every 250 microseconds of work, so that the caller can
 	// leave the core to requests. isBehind reports that a sleep could make execution wait.
-	Pause    func(isBehind bool)
+	Pause func(isBehind bool)
+	// IsUrgent is Commit.IsUrgent, and also disables Pause. It does not affect the digest.
+	IsUrgent bool
 	database *Database
 	changes  *overlay
 }
@@ -68,7 +70,7 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 
 	builder := &checkpointBuilder{pending: p, previous: previous, origins: map[*byte]*Origin{}}
 	commit := Commit{
-		Batches: builder.yieldBatches, IsBehind: builder.isBehind, AddWork: builder.addWork,
+		Batches: builder.yieldBatches, IsUrgent: p.IsUrgent, IsBehind: builder.isBehind, AddWork: builder.addWork,
 		Summarize: d.newSummarizer(p.changes),
 	}
 	if err := d.store.ApplyCommit(commit); err != nil {
@@ -139,7 +141,7 @@ func (b *checkpointBuilder) isBehind() bool {
 }
 
 func (b *checkpointBuilder) addWork(durationNs int) {
-	if b.workNs += durationNs; b.workNs >= pauseIntervalNs && b.pending.Pause != nil {
+	if b.workNs += durationNs; b.workNs >= pauseIntervalNs && b.pending.Pause != nil && !b.pending.IsUrgent {
 		b.workNs = 0
 		b.pending.Pause(b.isBehind())
 	}

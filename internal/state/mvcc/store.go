@@ -66,6 +66,9 @@ type Commit struct {
 	// Batches yields non-empty batches in strictly ascending key order. The last may instead precede all others.
 	// An error abandons the commit. The next batch may overwrite the slice, but not the keys and values.
 	Batches iter.Seq2[[]Write, error]
+	// IsUrgent has the store minimize the commit's duration, at the expense of other users of the disk and the cores.
+	// It may then run Batches on another goroutine, and ignores IsBehind.
+	IsUrgent bool
 	// IsBehind, if not nil, reports that the store should write at full speed.
 	IsBehind func() bool
 	// AddWork, if not nil, takes the estimated CPU time of the work that follows the batches, and may pause it.

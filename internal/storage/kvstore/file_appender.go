@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// stagingWritebackBytes applies outside a commit, where the replica catches up and has no vote to delay.
+	// stagingWritebackBytes applies to staged ranges and urgent commits: the replica catches up, and has no vote to delay.
 	stagingWritebackBytes = 2 << 20
 
 	pacedBytesPerSecond = 32 << 20
@@ -21,7 +21,7 @@ const (
 // writebackPacer slows a commit's writes, so that the disk stays idle for most syncs of the WAL, unless
 // that would make execution wait.
 type writebackPacer struct {
-	// limiter is nil outside a commit.
+	// limiter is nil outside a commit, and during an urgent one.
 	limiter  *rate.Limiter
 	isBehind func() bool
 }

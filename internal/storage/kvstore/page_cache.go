@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
+	"github.com/rivenmoor/heptad/internal/storage/kvstore/keyindex"
 )
 
 // Together these bound the bytes behind which a WAL sync or a get can queue at the disk.
@@ -19,6 +20,9 @@ const (
 
 // readaheadsPerMiss cost about as much CPU time as a few misses take.
 const readaheadsPerMiss = 1024
+
+// maxReadaheadEntryCount index entries take about as long to scan as one read from the disk.
+const maxReadaheadEntryCount = 4096
 
 // PreloadValues reads up to maxBytes of the value files into the kernel's page cache, the newest first. After
 // a reboot each get and each executed write would otherwise wait for a random read, for minutes. It returns
@@ -91,4 +95,42 @@ func (v *storeVersion) prefetchValues(keys [][]byte) {
 		}
 		startReadahead(file, int64(location.offset), int64(location.length))
 	}
+}
+
+// relocationReader reads the values that a sweep moves. They are the least used ones, so they are often on the disk.
+type relocationReader struct {
+	values *valueLog
+	index  keyindex.Tree
+	buffer []byte
+	// startedCount is the number of further values whose reads have started.
+	startedCount int
+}
+
+// readValue takes the keys in ascending order, and returns a value that is valid until the next call.
+func (r *relocationReader) readValue(key []byte, location valueLocation) (_ []byte, err error) {
+	file := r.values.files[location.fileNumber]
+	if r.startedCount == 0 {
+		if r.buffer, err = file.readCachedValue(r.buffer[:0], location); !errors.Is(err, mvcc.ErrNotCached) {
+			return r.buffer, err
+		}
+		r.startReads(key)
+	}
+	r.startedCount = max(0, r.startedCount-1)
+	r.buffer, err = file.readValue(r.buffer[:0], location)
+	return r.buffer, err
+}
+
+// startReads starts the disk reads of the next values to move, from startKey on.
+func (r *relocationReader) startReads(startKey []byte) {
+	entryCount := 0
+	r.index.Scan(startKey, nil, func(_, reference []byte) bool {
+		if location, isInFile := decodeLocation(reference); isInFile && r.values.isSparse(location.fileNumber) {
+			if file := r.values.files[location.fileNumber].file; file != nil {
+				startReadahead(file, int64(location.offset), int64(location.length))
+			}
+			r.startedCount++
+		}
+		entryCount++
+		return r.startedCount < mvcc.MaxPrefetchCount && entryCount < maxReadaheadEntryCount
+	})
 }

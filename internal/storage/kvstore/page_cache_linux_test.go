@@ -86,3 +86,20 @@ func BenchmarkColdGets(b *testing.B) {
 		})
 	}
 }
+
+func TestSweepMovesValuesThatAreNotInPageCache(t *testing.T) {
+	version, records := writePageSizedValues(t, 3*mvcc.MaxPrefetchCount)
+	store := version.store
+	require.NoError(t, applyWrites(store, []mvcc.Write{{Key: records[0].Key}}))
+	require.NoError(t, store.runWrite(store.values.expireFilesWithDeadBytes))
+	version.evictPages(t)
+	require.NoError(t, applyWrites(store, nil))
+	for _, record := range records[1:] {
+		value, err := store.current.Get(record.Key)
+		require.NoError(t, err)
+		require.Equal(t, record.Value, value)
+	}
+	for number := range version.files {
+		require.NotContains(t, store.current.files, number)
+	}
+}

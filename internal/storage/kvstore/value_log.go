@@ -23,6 +23,8 @@ const (
 	defaultValueFileBytes = 64 << 20
 	// The sweep empties a file of which less than minLivePercent is live.
 	minLivePercent = 55
+	// minDeferralLivePercent exceeds what a steady load leaves live, so a deferral does not raise the peak disk use.
+	minDeferralLivePercent = 70
 	// maxInlineValueBytes is the longest value that the index holds itself.
 	maxInlineValueBytes = 64
 )
@@ -298,6 +300,15 @@ func (l *valueLog) sumLiveBytes() (byteCount int64) {
 func (l *valueLog) isSparse(number uint64) bool {
 	file := l.files[number]
 	return file.isExpired || file.appender == nil && 100*(file.liveBytes+file.stagedBytes) < minLivePercent*max(file.length, l.targetFileBytes)
+}
+
+// canDeferRelocations reports that at least minDeferralLivePercent of all files together is live.
+func (l *valueLog) canDeferRelocations() bool {
+	var fileBytes int64
+	for _, file := range l.files {
+		fileBytes += file.length
+	}
+	return 100*l.sumLiveBytes() >= minDeferralLivePercent*fileBytes
 }
 
 // expireFilesWithDeadBytes also completes the file of commits if that is one of them.

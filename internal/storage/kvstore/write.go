@@ -41,8 +41,12 @@ func (s *Store) ApplyCommit(commit mvcc.Commit) error {
 
 // runCommit advances the sweep even if there is no write.
 func (s *Store) runCommit(commit mvcc.Commit) error {
-	s.files.pacer.startCommit(commit.IsBehind)
-	defer s.files.pacer.finishCommit()
+	if commit.IsUrgent {
+		commit.Batches = computeBatchesAhead(commit.Batches)
+	} else {
+		s.files.pacer.startCommit(commit.IsBehind)
+		defer s.files.pacer.finishCommit()
+	}
 	oldLiveBytes := s.values.sumLiveBytes()
 	update := newIndexUpdate(&s.values, s.current.index, commit.Summarize)
 	file := indexFile{indexHeader: s.getLastHeader().getSuccessor()}
@@ -78,6 +82,9 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 	sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, changeBytes,
 		int(float64(index.GetByteCount())*float64(cyclesPerTurnover*freedBytes)/float64(max(1, peakLiveBytes-freedBytes))))
 	relocationBytes := max(minRelocationBytes, addedBytes+freedBytes)
+	if commit.IsUrgent && s.values.canDeferRelocations() { // An erasure pass would otherwise double the commit's I/O.
+		relocationBytes = minRelocationBytes
+	}
 	if s.unloaded != nil { // No earlier index file is readable.
 		sweepBytes, relocationBytes = math.MaxInt, math.MaxInt64
 	}
@@ -99,14 +106,15 @@ func (s *Store) getLastHeader() indexHeader { return s.indexHeaders[len(s.indexH
 func (s *Store) sweepRange(index keyindex.Tree, file *indexFile, sweepBytes int, relocationBytes int64, commit mvcc.Commit) (_ keyindex.Tree, err error) {
 	var builder keyindex.Builder
 	relocations := newIndexUpdate(&s.values, index, commit.Summarize)
-	var value []byte
+	reader := relocationReader{values: &s.values, index: index}
 	index.Scan(file.start, nil, func(key, reference []byte) bool {
 		if builder.GetByteCount() >= sweepBytes || relocationBytes <= 0 {
 			file.end = bytes.Clone(key)
 			return false
 		}
 		if location, isInFile := decodeLocation(reference); isInFile && s.values.isSparse(location.fileNumber) {
-			if value, err = s.values.files[location.fileNumber].readValue(value[:0], location); err == nil {
+			var value []byte
+			if value, err = reader.readValue(key, location); err == nil {
 				reference, err = relocations.addWrite(mvcc.Write{Key: bytes.Clone(key), Value: value}, getSummary(reference))
 			} else if errors.Is(err, mvcc.ErrCorrupt) {
 				err = nil // The value stays where it is, until the scrub has it repaired.

@@ -189,6 +189,15 @@ var replicaGuards = []guard{
 				"}}[isMutated](func() {"),
 	},
 	{
+		"v5_replaying_replica_times_requests", "TestV5ReplayingReplicaSuspectsNoCorrectPrimary", "forwards during the replay",
+		forceFalse("internal/core/consensus/suspicion.go", "c.logFetchSequence > c.head.Sequence+holdBlockCount"),
+	},
+	{
+		"w5_stale_refusal_fails_later_writes",
+		"TestRefusedWriteFailsOnlyWritesThatStartedBeforeItsAttempt", "expired, revoked or untrusted",
+		forceFalse(hostPackage+"/write.go", "waiting.startTime.After(signTime)"),
+	},
+	{
 		"o6_divergence_ignored", "TestO6ReplicaStopsOnlyIfMoreThanFaultCountContradictIt", "An error is expected",
 		forceFalse(nodePackage+"/checkpoints.go", "contradictionCount >= threshold"),
 	},
