@@ -32,3 +32,4 @@ Subscriptions and snapshots. [The main index](../README.md) lists the key decisi
 | [2481-subscriptions-without-pointers](2481-subscriptions-without-pointers.md) | Subscriptions without pointers, and checks of only those that changed |
 | [2640-bulk-work-waits](2640-bulk-work-waits.md) | The start of a fleet's watches waits at the gateway, and checks omit subscriptions in transit |
 | [2641-what-a-watch-costs](2641-what-a-watch-costs.md) | Watches without goroutines, and the times of the commands with 1 and 10,000 keys |
+| [2840-a-failed-read-is-not-multiplied](2840-a-failed-read-is-not-multiplied.md) | A failed read of a watch is repeated one at a time, and reported only to the watches that are behind |

@@ -33,6 +33,7 @@ type Check struct {
 	Timeout time.Duration
 
 	tally        *quorum.WatchCheck
+	startTime    time.Time
 	replyCount   int
 	isRepetition bool
 }
@@ -112,7 +113,7 @@ func (s *Set) startCheck(isRepetition bool) {
 		}
 	}
 	s.effects.Check = &Check{
-		Members: s.members, Message: message, Timeout: checks.timeout, isRepetition: isRepetition,
+		Members: s.members, Message: message, Timeout: checks.timeout, isRepetition: isRepetition, startTime: s.now,
 		tally: quorum.StartWatchCheck(s.members, s.subscribedCount, s.findFromSequence),
 	}
 }
@@ -168,9 +169,14 @@ func (s *Set) EndCheck(check *Check) {
 	checks := &s.checks
 	checks.isOpen = false
 	// Reading every watch of every host would keep a slow cluster overloaded for good. One read shows an outage, and
-	// the next check waits longer.
+	// the next check waits longer. A read that was answered during the check replaces that one.
 	if check.replyCount < check.Members.GetQuorumSize() {
-		checks.timeout, s.gaps.needsProbe = min(checks.timeout*2, ReadTimeout), true
+		checks.timeout = min(checks.timeout*2, ReadTimeout)
+		if s.reads.answerTime.After(check.startTime) {
+			s.reportMissedChecks()
+		} else {
+			s.gaps.needsProbe = true
+		}
 		return
 	}
 	checks.timeout, checks.answerTime = max(checks.timeout*7/8, MinCheckTimeout), s.now
@@ -224,6 +230,7 @@ func (s *Set) confirmWatch(watch *Watch, sequence uint64) {
 	if watch.phase != readIdle { // The cursor belongs to the read.
 		return
 	}
+	watch.readErr = nil
 	if sequence >= watch.cursor.Sequence {
 		watch.cursor = Cursor{Sequence: sequence + 1}
 	}

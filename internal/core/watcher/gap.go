@@ -19,6 +19,8 @@ type gapState struct {
 	limitedGroups map[string]bool
 	// needsProbe asks for the read although no watch waits.
 	needsProbe, isOpen bool
+	// isProbe reports that the open read follows a check without a quorum, so its failure concerns every watch.
+	isProbe bool
 }
 
 func (s *Set) startGapRead() {
@@ -26,7 +28,9 @@ func (s *Set) startGapRead() {
 	if gaps.isOpen || (len(gaps.waiting) == 0 && !gaps.needsProbe) {
 		return
 	}
-	*gaps = gapState{current: gaps.waiting, candidates: gaps.waiting, limitedGroups: map[string]bool{}}
+	*gaps = gapState{
+		current: gaps.waiting, candidates: gaps.waiting, limitedGroups: map[string]bool{}, isProbe: gaps.needsProbe,
+	}
 	if len(gaps.current) == 0 && len(s.all.items) > 0 {
 		gaps.candidates = []*Watch{s.all.items[s.random.IntN(len(s.all.items))]}
 	}
@@ -53,6 +57,18 @@ func (s *Set) tryNextCandidate() {
 
 func (s *Set) endGapRead() { s.gaps = gapState{waiting: s.gaps.waiting, needsProbe: s.gaps.needsProbe} }
 
+// failGapRead reports cause to the watches that the read has served, or to all if a check has failed too.
+func (s *Set) failGapRead(cause error) {
+	if s.gaps.isProbe || s.gaps.needsProbe {
+		s.reportOutage(cause)
+	} else {
+		for _, watch := range s.gaps.current {
+			s.reportReadError(watch, cause)
+		}
+	}
+	s.endGapRead()
+}
+
 func (s *Set) handleGapRead(read *Read) {
 	sequence, err := read.GetStartSequence()
 	switch {
@@ -60,11 +76,9 @@ func (s *Set) handleGapRead(read *Read) {
 		s.closeGaps(sequence)
 		s.endGapRead()
 	case errors.Is(err, hostapi.ErrOverloaded):
-		s.reportOutage(fmt.Errorf("%w: %w", hostapi.ErrNoQuorum, err))
-		s.endGapRead()
+		s.failGapRead(fmt.Errorf("%w: %w", hostapi.ErrNoQuorum, err))
 	case errors.Is(err, hostapi.ErrNoQuorum):
-		s.reportOutage(err)
-		s.endGapRead()
+		s.failGapRead(err)
 	case errors.Is(err, hostapi.ErrRateLimited): // Another company may still read.
 		s.gaps.limitedGroups[read.Session.RateGroup] = true
 		s.tryNextCandidate()
@@ -77,11 +91,17 @@ func (s *Set) handleGapRead(read *Read) {
 func (s *Set) closeGaps(sequence uint64) {
 	s.recordLatestSequence(sequence)
 	s.abandonFutureReads(sequence)
-	if s.outageErr = nil; s.now.Sub(s.checks.answerTime) >= maxUncheckedTime {
-		s.reportOutage(errUnchecked)
-	}
+	s.reportMissedChecks()
 	for _, watch := range s.gaps.current {
 		watch.verifiedSequence = max(watch.verifiedSequence, sequence)
 		s.scheduleRead(watch)
+	}
+}
+
+// reportMissedChecks follows a read that had a quorum. That ends an outage, unless no check has had one for
+// maxUncheckedTime.
+func (s *Set) reportMissedChecks() {
+	if s.outageErr = nil; s.now.Sub(s.checks.answerTime) >= maxUncheckedTime {
+		s.reportOutage(errUnchecked)
 	}
 }

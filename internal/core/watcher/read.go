@@ -29,6 +29,9 @@ type readState struct {
 	isStarting bool
 	// changeRequest is the one open request that reads changes, or nil.
 	changeRequest *Request
+	// answerTime is when a read last had a quorum.
+	answerTime  time.Time
+	repetitions repetitionState
 }
 
 // needsChangeRead is true for a watch of a value only after a gap.
@@ -53,6 +56,8 @@ func (s *Set) scheduleRead(watch *Watch) {
 		queue, reads.hasBacklog = &reads.changed, reads.hasBacklog || (isRare && watch.value == nil)
 	case !s.needsValueRead(watch):
 		return
+	case watch.value.hasFailed:
+		queue = &reads.repetitions.waiting
 	case watch.subscription == notSubscribed:
 		queue = &reads.first
 	case isRare:
@@ -83,9 +88,9 @@ func (s *Set) startDueReads() {
 	if hasChanges && (isAllowed || reads.hasBacklog) {
 		s.addChangeReads(request)
 	}
-	for reads.ready = s.addValueReads(request, reads.ready); s.sendRequest(request); {
+	for reads.ready = s.addValueReads(request, reads.ready, wire.MaxFrameLength); s.sendRequest(request); {
 		request = &Request{}
-		reads.ready = s.addValueReads(request, reads.ready)
+		reads.ready = s.addValueReads(request, reads.ready, wire.MaxFrameLength)
 	}
 	// The calls above may have queued watches.
 	if len(reads.busy) > 0 || (len(reads.changed) > 0 && reads.changeRequest == nil) {
@@ -153,8 +158,10 @@ func (s *Set) handleChanges(read *Read) {
 	switch err := read.Err; {
 	case err == nil:
 		unadmitted = s.applyResults(read)
-	case errors.Is(err, hostapi.ErrNoQuorum):
-		s.reportOutage(err)
+	case errors.Is(err, hostapi.ErrNoQuorum): // The other watches are not behind, and their checks show an outage.
+		for _, watch := range slices.Concat(read.Watches, s.reads.changed) {
+			s.reportReadError(watch, err)
+		}
 	case errors.Is(err, hostapi.ErrRateLimited):
 		s.recordRateLimit(read.Watches)
 	case errors.Is(err, hostapi.ErrNotAdmitted):
@@ -189,10 +196,16 @@ func (s *Set) recordRateLimit(watches []*Watch) {
 		if watch.limitedTime.IsZero() {
 			watch.limitedTime = s.now
 		} else if s.now.Sub(watch.limitedTime) >= ReadTimeout {
-			watch.limitedTime, watch.isLimited = s.now, true
-			s.wake(watch)
+			watch.limitedTime = s.now
+			s.reportReadError(watch, errRateLimited)
 		}
 	}
+}
+
+// reportReadError has TakeError return cause once, unless a read or a check confirms the watch first.
+func (s *Set) reportReadError(watch *Watch, cause error) {
+	watch.readErr = cause
+	s.wake(watch)
 }
 
 // confirmRefusals reads for each session alone. A shared read cannot tell one that is not admitted from one that the
@@ -257,7 +270,7 @@ func (s *Set) applyPage(watch *Watch, page *wire.ChangePage, throughSequence uin
 		return
 	}
 	watch.verifiedSequence, watch.outageCount = max(watch.verifiedSequence, throughSequence), s.outageCount
-	watch.limitedTime, watch.isLimited, watch.needsAuthorization = time.Time{}, false, false
+	watch.limitedTime, watch.readErr, watch.needsAuthorization = time.Time{}, nil, false
 	changeCount := int(page.GetChangeCount())
 	if watch.value != nil && changeCount > 0 {
 		watch.value.needsRead = true

@@ -1,6 +1,9 @@
 package watcher
 
 import (
+	"errors"
+
+	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -53,6 +56,8 @@ func (o *Outcome) getError() error {
 	return o.Err
 }
 
+func (o *Outcome) lacksQuorum() bool { return errors.Is(o.Err, hostapi.ErrNoQuorum) }
+
 // NewStartQuery returns the query for a block that q replicas have executed and that no saved write follows.
 func NewStartQuery(keyOrPrefix string) *wire.Query {
 	changes := &wire.ChangesQuery{KeyOrPrefix: keyOrPrefix, IsStart: true}
@@ -85,7 +90,13 @@ func (s *Set) HandleResults(request *Request) {
 		}
 	}
 	for _, read := range request.Reads {
+		if read.Err == nil {
+			s.reads.answerTime = s.now
+		}
 		read.handle(s, read)
+	}
+	if s.reads.repetitions.request == request {
+		s.endRepetition()
 	}
 	s.reads.isStarting = s.reads.isStarting && !request.isStart
 	if s.reads.changeRequest == request {

@@ -95,6 +95,7 @@ func (s *Set) BeginEvent(now time.Time, members *membership.MemberList) {
 func (s *Set) TakeEffects() Effects {
 	s.startGapRead()
 	s.startFirstReads()
+	s.startRepetition()
 	s.startDueReads()
 	s.sendControl()
 	s.startDueCheck()

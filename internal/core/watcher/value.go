@@ -26,6 +26,8 @@ type valueState struct {
 	wait waitPhase
 	// needsRead lasts from the start of a read until MarkRead.
 	needsRead bool
+	// hasFailed reports that the last read had no quorum.
+	hasFailed bool
 	result    *Value
 }
 
@@ -44,7 +46,7 @@ func (w *Watch) isValueDue() bool {
 func (s *Set) RequestValue(watch *Watch, isForced bool) {
 	watch.value.wait, watch.value.needsRead = waitingForRead, watch.value.needsRead || isForced
 	if watch.isValueDue() { // The read shows whether an earlier outage is over.
-		watch.outageCount = s.outageCount
+		watch.outageCount, watch.readErr = s.outageCount, nil
 	}
 	s.scheduleRead(watch)
 }
@@ -63,7 +65,7 @@ func (s *Set) CancelValue(watch *Watch) { watch.value.wait, watch.value.result =
 // MarkRead records that the owner has the key's value as of sequence or later. Until then the watch stays due.
 func (s *Set) MarkRead(watch *Watch, sequence uint64) {
 	watch.cursor.Sequence, watch.value.needsRead = max(watch.cursor.Sequence, sequence+1), false
-	watch.outageCount = s.outageCount
+	watch.outageCount, watch.readErr = s.outageCount, nil
 	s.scheduleRead(watch)
 }
 
@@ -78,7 +80,7 @@ func (s *Set) startFirstReads() {
 			query := &wire.Query{Kind: &wire.Query_Head{Head: &wire.HeadQuery{}}}
 			request.Reads = []*Read{{Session: reads.first[0].Session, Query: query, handle: (*Set).handleHead}}
 		} else {
-			reads.first = s.addValueReads(request, reads.first)
+			reads.first = s.addValueReads(request, reads.first, wire.MaxFrameLength)
 		}
 		reads.isStarting = s.sendRequest(request)
 	}
@@ -87,9 +89,9 @@ func (s *Set) startFirstReads() {
 // handleHead leaves any failure to the reads of the values, which can also start from an old block.
 func (s *Set) handleHead(read *Read) { s.recordLatestSequence(read.Result.GetHead().GetSequence()) }
 
-// addValueReads fills request with gets, and returns the rest of queue.
-func (s *Set) addValueReads(request *Request, queue []*Watch) []*Watch {
-	for ; len(queue) > 0 && len(request.Reads) < wire.MaxFrameLength; queue = queue[1:] {
+// addValueReads fills request with gets until it has maxReadCount reads, and returns the rest of queue.
+func (s *Set) addValueReads(request *Request, queue []*Watch, maxReadCount int) []*Watch {
+	for ; len(queue) > 0 && len(request.Reads) < maxReadCount; queue = queue[1:] {
 		watch := queue[0]
 		if watch.phase = readIdle; !s.needsValueRead(watch) {
 			s.scheduleRead(watch)
@@ -117,8 +119,13 @@ func (s *Set) needsValueRead(watch *Watch) bool {
 func (s *Set) handleValue(read *Read) {
 	watch := read.Watches[0]
 	if watch.value.wait == waitingForResult {
-		watch.value.wait, watch.value.result = notWaiting, &Value{Outcome: read.Outcome, Sequence: read.ThroughSequence}
-		s.wake(watch)
+		s.endWait(watch, &Value{Outcome: read.Outcome, Sequence: read.ThroughSequence})
 	}
+	watch.value.hasFailed = read.lacksQuorum()
 	s.endRead(watch)
+}
+
+func (s *Set) endWait(watch *Watch, result *Value) {
+	watch.value.wait, watch.value.result = notWaiting, result
+	s.wake(watch)
 }

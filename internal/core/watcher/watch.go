@@ -74,7 +74,8 @@ type Watch struct {
 	// readTime is the start of the last read of the value, or for a watch of changes, of those.
 	readTime    time.Time
 	outageCount uint32
-	finalErr    error
+	// readErr is a temporary failure of its reads of changes that the owner has yet to take.
+	readErr, finalErr error
 
 	// value is nil for a watch of changes, which alone uses the rest.
 	value *valueState
@@ -84,7 +85,6 @@ type Watch struct {
 	deliveredCursor Cursor
 	// limitedTime is since when its reads have been refused for their rate without a report, or zero.
 	limitedTime time.Time
-	isLimited   bool
 }
 
 // GetID returns the number of the watch's subscription.
@@ -121,9 +121,10 @@ func (s *Set) TakeError(watch *Watch) error {
 	switch {
 	case watch.finalErr != nil:
 		return watch.finalErr
-	case watch.isLimited:
-		watch.isLimited = false
-		return errRateLimited
+	case watch.readErr != nil:
+		err := watch.readErr
+		watch.readErr = nil
+		return err
 	case watch.outageCount != s.outageCount:
 		watch.outageCount = s.outageCount
 		return s.outageErr
