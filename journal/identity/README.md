@@ -89,3 +89,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [2700-approle](2700-approle.md) | AppRoles as ordinary values: exactly one spend per login, and the adoption of Vault's secret IDs |
 | [2662-one-connection-to-an-issuer](2662-one-connection-to-an-issuer.md) | One connection to an issuer |
 | [2760-independent-test-of-approles](2760-independent-test-of-approles.md) | An independent test of AppRoles: exactly once held, and seven defects around it |
+| [2841-one-request-for-the-issuer-check](2841-one-request-for-the-issuer-check.md) | A login checks its issuer in one request, and does not take a slow cluster for a silent issuer |

@@ -149,6 +149,11 @@ func (h *Host) HasCompletions() bool { return len(h.effects.Completed) > 0 }
 // HasDemand reports that an operation or a subscription needs a gateway and channels.
 func (h *Host) HasDemand() bool { return h.operationCount > 0 || len(h.sessions.subscriptions) > 0 }
 
+// HasChannelQuorum reports that a request to a quorum needs no dial or handshake.
+func (h *Host) HasChannelQuorum() bool {
+	return h.gateways.current.isConnected() && h.hasQuorum(h.channels.getTrusted())
+}
+
 // TakeEffects applies the timeouts, sends what may be sent, and replaces effects, whose slices it reuses.
 func (h *Host) TakeEffects(now time.Time, effects *Effects) {
 	h.now = now

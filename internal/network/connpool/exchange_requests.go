@@ -80,7 +80,10 @@ func (d *exchangeDriver) readAll(ctx context.Context, requests []readRequest) []
 		_ = d.unlockAndWait(now, owner, func() (err error) { // The reads have the errors.
 			for index := range reads {
 				if read := &reads[index]; read.Err == nil && !read.IsDone() {
-					err = d.cancelRead(ctx, read)
+					if err == nil { // One description of the members serves all.
+						err = d.cancelRead(ctx, read)
+					}
+					d.core.Cancel(&read.Operation)
 					read.Err = err
 				}
 			}
@@ -166,6 +169,13 @@ func getMemberReply(call *host.Call) memberReply {
 func (d *exchangeDriver) checkWatches(
 	ctx context.Context, members *membership.MemberList, check *wire.WatchCheck,
 ) iter.Seq[memberReply] {
+	return d.callVoters(ctx, members, &wire.RequestControl{WatchCheck: check})
+}
+
+// callVoters sends control, which needs no session, to all voters in one request. It yields the replies until ctx ends.
+func (d *exchangeDriver) callVoters(
+	ctx context.Context, members *membership.MemberList, control *wire.RequestControl,
+) iter.Seq[memberReply] {
 	return func(yield func(memberReply) bool) {
 		var calls []*host.Call
 		completions := make(chan struct{}, members.GetVoterCount())
@@ -178,7 +188,7 @@ func (d *exchangeDriver) checkWatches(
 		if err != nil {
 			return
 		}
-		d.core.StartCalls(now, nil, &wire.RequestControl{WatchCheck: check}, calls...)
+		d.core.StartCalls(now, nil, control, calls...)
 		d.unlockHost(now)
 		cancel := func(call *host.Call) { d.core.Cancel(&call.Operation) }
 		for call := range awaitCalls(ctx, &d.hostLock, calls, completions, cancel) {

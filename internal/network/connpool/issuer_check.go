@@ -39,7 +39,9 @@ func (p *Pool) CheckIssuer(ctx context.Context, chain *wire.CertificateChain) er
 func (p *Pool) checkIssuerWithMembers(ctx context.Context, chain *wire.CertificateChain, members *membership.MemberList) error {
 	check := &wire.IssuerCheck{Chain: chain, ClusterId: p.config.ClusterID[:], MemberListVersion: members.Version}
 	answers := make([]issuerAnswer, members.GetMemberCount())
-	for latest := range pollVoters(ctx, members, func(ctx context.Context, member int) issuerAnswer { return p.fetchIssuerAnswer(ctx, member, check) }) {
+	control := &wire.RequestControl{Call: &wire.RequestControl_IssuerCheck{IssuerCheck: check}}
+	for reply := range p.askVoters(ctx, members, control) {
+		latest := convertIssuerReply(reply)
 		if errors.Is(latest.err, hostapi.ErrClosed) {
 			return latest.err
 		}
@@ -70,10 +72,8 @@ func (p *Pool) checkIssuerWithMembers(ctx context.Context, chain *wire.Certifica
 		ErrNoQuorum, DescribeContextEnd(ctx), p.driver.describeMembers())
 }
 
-func (p *Pool) fetchIssuerAnswer(ctx context.Context, member int, check *wire.IssuerCheck) issuerAnswer {
-	control := &wire.RequestControl{Call: &wire.RequestControl_IssuerCheck{IssuerCheck: check}}
-	reply := p.driver.callMember(ctx, nil, member, control)
-	switch err := reply.err; {
+func convertIssuerReply(reply memberReply) issuerAnswer {
+	switch member, err := reply.member, reply.err; {
 	case err != nil:
 		return issuerAnswer{member: member, verdict: issuerVerdict{refusal: hostapi.GetRefusalReason(err)}, err: err}
 	case reply.epoch == nil:

@@ -25,11 +25,16 @@ type admissionError struct{ error }
 
 func (e admissionError) Unwrap() []error { return []error{e.error, ErrUnavailable} }
 
-// checkAdmission requires a check of certificates that started after minStartTime, unless that is zero. So the
+// checkAdmission requires a check of certificates that started after call.admissionTime, unless that is zero. So the
 // calls that wait for a permit share a check, and none overlooks a revocation that preceded it.
-func (e *endpoint) checkAdmission(ctx context.Context, certificates []*x509.Certificate, minStartTime time.Time) error {
+func (e *endpoint) checkAdmission(ctx context.Context, certificates []*x509.Certificate, call *pendingCall) error {
+	minStartTime := call.admissionTime
 	if minStartTime.IsZero() {
 		return nil
+	}
+	if call.resetHedge != nil { // The call waits for the cluster, as it would at any other issuer.
+		call.resetHedge(stallTimeout)
+		defer call.resetHedge(hedgeDelay)
 	}
 	if e.caller.config.CheckAdmission == nil {
 		return fmt.Errorf("%w: Config.CheckAdmission is nil", ErrInvalid)

@@ -82,6 +82,8 @@ type pendingCall struct {
 	allowsSession bool
 	// onPending, if not nil, is called for each pending notice.
 	onPending func()
+	// resetHedge, if not nil, sets the time from now at which the call also goes to the next issuer.
+	resetHedge func(delay time.Duration)
 }
 
 // getSessionKey returns the public key that the call proves if it opens a session, or nil.
@@ -175,6 +177,7 @@ func (c *Caller) callAnyIssuer(ctx context.Context, call pendingCall) ([]*wire.I
 		if startedCount < endpointCount {
 			hedge := time.NewTimer(hedgeDelay)
 			hedgeTimeout, call.onPending = hedge.C, sync.OnceFunc(func() { hedge.Reset(stallTimeout) })
+			call.resetHedge = func(delay time.Duration) { hedge.Reset(delay) }
 			c.startCall(ctx, (firstIndex+startedCount)%endpointCount, call, answers)
 			startedCount++
 		}

@@ -33,7 +33,7 @@ func (c *connection) exchange(ctx context.Context, call pendingCall) (*wire.Issu
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, exchangeTimeout, errNoResponse)
 	defer cancel()
-	if err := c.endpoint.checkAdmission(ctx, c.certificates, call.admissionTime); err != nil {
+	if err := c.endpoint.checkAdmission(ctx, c.certificates, &call); err != nil {
 		if ctx.Err() == nil { // A new connection may reach the issuer that replaces a revoked one.
 			c.lockAndRetire()
 		}
