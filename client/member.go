@@ -17,7 +17,8 @@ type Approval struct {
 }
 
 // RotateMember asks the replica of the session's company to install fresh signing keys. It returns
-// when the request is saved, which is before the rotation. All member commands need an operator.
+// when the request is saved, which is before the rotation. With thousands of clients, the replica first
+// announces the new key for up to 20 s, so use RevokeMemberKey for a leaked one. All member commands need an operator.
 func (s *Session) RotateMember(ctx context.Context) (WriteResult, error) {
 	approval, err := s.sendCommand(ctx, s.company, &wire.MembershipCommand{Kind: &wire.MembershipCommand_RequestRotation{RequestRotation: &wire.RequestRotation{}}})
 	return approval.WriteResult, err

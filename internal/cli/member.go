@@ -37,9 +37,12 @@ A company lifts the suspension that it imposed on itself. One by f+1 companies n
 func newRotateCommand() *cobra.Command {
 	return newSessionCommand(&cobra.Command{
 		Use:   "rotate",
-		Short: "Make your company's replica replace its signing keys now",
+		Short: "Make your company's replica replace its signing keys",
 		Long: `Save a request that makes your company's replica replace both signing keys before the next
-scheduled rotation. The key generation in "heptad status" increases when it has done so.`,
+scheduled rotation. The key generation in "heptad status" increases when it has done so.
+
+That takes about 2 s, and up to 20 s more with thousands of clients, which learn the new key one
+after another so that no request is delayed. To end a leaked key at once, use "heptad member revoke".`,
 		Example: "  heptad member rotate",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, session *client.Session, call *invocation) error {

@@ -47,3 +47,4 @@ Epochs, key rotation, suspension and changes of the member list. [The main index
 | [2550-test-of-succession-and-retention](2550-test-of-succession-and-retention.md) | An independent test found two ways to mislead a voter after a removal, and a halt while growing to seven |
 | [2404-what-a-lagging-voter-can-know](2404-what-a-lagging-voter-can-know.md) | Three corrections of M11, and why no rule protects a voter that misses a direct removal |
 | [2405-result-of-an-overtaken-revocation](2405-result-of-an-overtaken-revocation.md) | A revocation that a rotation overtook returned the write that had changed nothing |
+| [2844-how-long-a-requested-rotation-takes](2844-how-long-a-requested-rotation-takes.md) | `member rotate` keeps its paced announcement, and says so |
