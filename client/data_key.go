@@ -24,6 +24,8 @@ const (
 	maxCachedDataKeyCount = 1 << 14
 	// sharedFetchTimeout is how long a request waits for another's call to an issuer, or for its install of a key.
 	sharedFetchTimeout = 250 * time.Millisecond
+	// sameIssuerFetchTimeout replaces it for another session's background fetch from the same issuers.
+	sameIssuerFetchTimeout = time.Second
 	// A company's wraps follow its first grant (S3), so a read waits for a missing one. After a timeout the grant
 	// is taken to be interrupted, and for missingWrapBackoff no read waits for that wrap.
 	missingWrapTimeout    = 3 * time.Second
@@ -158,19 +160,23 @@ func (c *dataKeyCache) endFetch(name issuerapi.DataKeyName) {
 	delete(c.fetches, name)
 }
 
-func waitForFetch(ctx context.Context, done <-chan struct{}) {
+func waitForFetch(ctx context.Context, done <-chan struct{}, timeout time.Duration) {
 	select {
 	case <-done:
-	case <-time.After(sharedFetchTimeout):
+	case <-time.After(timeout):
 	case <-ctx.Done():
 	}
 }
 
 // waitForEnd waits for all of a background fetch of session, since a second call would only load a slow issuer.
-// It waits briefly for any other.
+// It waits for a limited time for any other, which may be held up by its own session.
 func (f *fetch) waitForEnd(ctx context.Context, session *Session) error {
 	if f.session != session {
-		waitForFetch(ctx, f.done)
+		timeout := sharedFetchTimeout
+		if f.session != nil && f.session.issuer == session.issuer {
+			timeout = sameIssuerFetchTimeout
+		}
+		waitForFetch(ctx, f.done, timeout)
 		return nil
 	}
 	select {

@@ -131,9 +131,35 @@ func TestD1ReadWaitsForItsSlowFetchInsteadOfRepeatingIt(t *testing.T) {
 	require.NoError(t, reader.Prefetch(c.ctx, "org1/default"))
 	c.putUnderNewDataKey(owner, testKey)
 	defer reader.HoldEarlyFetch("org1/default", 2)()
-	ctx, cancel := context.WithTimeout(c.ctx, time.Second) // A wait for another session's fetch ends after 250 ms.
+	ctx, cancel := context.WithTimeout(c.ctx, 2*time.Second) // A wait for another session's fetch ends within 1 s.
 	defer cancel()
 	_, err := reader.Get(ctx, testKey)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.False(t, reader.HasDataKey("org1/default", 2))
+}
+
+// The sessions of one host wait for each other's fetches, in both directions.
+func TestD1RevokedWorkloadNeitherUsesNorStopsTheFetchOfItsNeighbor(t *testing.T) {
+	c := startCluster(t)
+	owner, revoked := c.openOperator(0), c.openWorkload(0)
+	neighbor := c.openNeighbor(revoked, 0, "neighbor")
+	for _, grantee := range []*client.Session{revoked, neighbor} {
+		grant := client.Grant{Grantee: grantee.GetID(), Permission: client.PermissionRead}
+		c.requireWritten(owner.Grant(c.ctx, "org1/default", grant))
+	}
+	c.requirePut(owner, "earlier")
+	require.NoError(t, revoked.Prefetch(c.ctx, "org1/default"))
+	c.requireWritten(owner.RevokeWorkload(c.ctx, revoked.GetID()))
+	c.requirePut(owner, "later")
+
+	endFetch := neighbor.HoldEarlyFetch("org1/default", 2)
+	_, err := revoked.Get(c.ctx, testKey)
+	require.ErrorIs(t, err, client.ErrDenied)
+	endFetch()
+	require.False(t, revoked.HasDataKey("org1/default", 2))
+
+	defer revoked.HoldEarlyFetch("org1/default", 2)()
+	c.requireValue(neighbor, "later")
+	_, err = revoked.Get(c.ctx, testKey)
+	require.ErrorIs(t, err, client.ErrDenied)
 }

@@ -70,7 +70,7 @@ func (s *Session) prepareWriteKey(ctx context.Context, checked writeKey, initial
 	if running := s.client.dataKeys.startFetch(next, nil); running == nil {
 		attempt.awaitedKeys = append(attempt.awaitedKeys, next)
 	} else if len(attempt.awaitedKeys) == 0 {
-		waitForFetch(ctx, running.done)
+		waitForFetch(ctx, running.done, sharedFetchTimeout)
 		if key, isFound := s.findWriteKey(namespace, status, initial); isFound {
 			return key, nil
 		}

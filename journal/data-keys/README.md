@@ -64,3 +64,4 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [2042-a-repeated-first-grant-withheld-changed-keys](2042-a-repeated-first-grant-withheld-changed-keys.md) | A repeated first grant withheld changed keys after an invalidation |
 | [2660-what-a-revocation-costs](2660-what-a-revocation-costs.md) | What a revocation, a cold host and a login cost |
 | [2661-a-fetch-beside-the-read](2661-a-fetch-beside-the-read.md) | A fetch beside the read |
+| [2843-the-least-work-of-a-revocation](2843-the-least-work-of-a-revocation.md) | A revocation costs twice its least number of reads, and why the second read stays |

@@ -136,16 +136,24 @@ func (c *call) unwrapDataKeys(ctx context.Context, entries []*wire.UnwrapCall_En
 	defer cancel()
 	subject := c.buildSubject()
 	results := make([]*wire.IssuerResult, len(entries))
+	unwrapEntry := func(index int) {
+		entry := entries[index]
+		id := envelope.DataKeyID{ClusterID: c.originID, Namespace: entry.GetNamespace(), Version: entry.GetVersion()}
+		if key, err := c.unwrapDataKey(ctx, subject, id); err != nil {
+			results[index] = newFailureResult(err)
+		} else {
+			results[index] = &wire.IssuerResult{Kind: &wire.IssuerResult_DataKey{DataKey: key[:]}}
+		}
+	}
+	if len(entries) == 1 { // Nearly every call is such, and a goroutine would cost it a wake-up and a new stack.
+		unwrapEntry(0)
+		return results, nil
+	}
 	var reads errgroup.Group
 	reads.SetLimit(maxCallReadCount)
-	for index, entry := range entries {
+	for index := range entries {
 		reads.Go(func() error {
-			key, err := c.unwrapDataKey(ctx, subject, envelope.DataKeyID{ClusterID: c.originID, Namespace: entry.GetNamespace(), Version: entry.GetVersion()})
-			if err != nil {
-				results[index] = newFailureResult(err)
-			} else {
-				results[index] = &wire.IssuerResult{Kind: &wire.IssuerResult_DataKey{DataKey: key[:]}}
-			}
+			unwrapEntry(index)
 			return nil
 		})
 	}
