@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/rivenmoor/heptad/internal/base/runtimeconfig"
 	"github.com/rivenmoor/heptad/internal/testing/harness/command"
 	"github.com/rivenmoor/heptad/internal/testing/harness/consortium"
 	"github.com/rivenmoor/heptad/internal/testing/harness/fleet"
@@ -25,13 +26,13 @@ func provisionCluster(definition *workload.Workload, directory string, hosts []s
 }
 
 func newGeneratorCommand() *cobra.Command {
-	return &cobra.Command{
+	return runtimeconfig.Generator.AttachTo(&cobra.Command{
 		Use: consortium.GeneratorSubcommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(subcommand *cobra.Command, _ []string) error {
 			log := progress.NewLog(subcommand.ErrOrStderr())
 			return fleet.Serve(subcommand.Context(), subcommand.InOrStdin(), subcommand.OutOrStdout(), log)
 		},
-	}
+	})
 }
 
 func newMachineCommand() *cobra.Command {

@@ -35,3 +35,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2621-a-row-at-full-size](2621-a-row-at-full-size.md) | A row at the size of a fleet takes 9 to 10 µs instead of 13 to 14; fewer batches save a replica nothing |
 | [2409-both-paths-in-an-overload](2409-both-paths-in-an-overload.md) | In an overload, independent requests do not yet beat streams: writes lose |
 | [2800-a-replica-s-time-is-not-halved](2800-a-replica-s-time-is-not-halved.md) | A row takes a fifth less; the harness's replicas had never prefetched the state, and erasure dropped stored digests |
+| [2842-what-a-host-costs](2842-what-a-host-costs.md) | A generator's CPU time is mostly wake-ups and cold caches; a fifth less, and why one processor was rejected |

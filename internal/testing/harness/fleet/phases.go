@@ -17,8 +17,11 @@ const secretsPerLogin = 5
 // arrivals is the Poisson process of one kind of operation in one phase, at the rates of the whole fleet.
 type arrivals struct {
 	startRate, endRate float64
-	release            func(intendedTime time.Time)
+	release            func(intendedTime time.Time, workers *workerPool)
 }
+
+// workerPool spares each operation a new goroutine, whose stack would have to grow several times.
+type workerPool = generator.WorkerPool[func()]
 
 // startPhases starts all load. Arrivals for a host that does not run in this process are omitted.
 func (p *process) startPhases(ctx context.Context, startTime time.Time) {
@@ -36,13 +39,18 @@ func (p *process) runArrivals(ctx context.Context, stream uint64, build func(wor
 	for _, phase := range p.plan.Phases {
 		all = append(all, build(phase, random))
 	}
+	workers := &workerPool{RunTask: func(run func()) {
+		defer p.outstandingCount.Add(-1)
+		run()
+	}}
+	defer workers.StopWorkers()
 	start, fraction := p.start, p.share.LoadFraction
 	for index, next := range all {
 		duration := p.plan.Phases[index].Duration.Duration
 		err := generator.ReleaseArrivals(ctx, start, duration, next.startRate*fraction, next.endRate*fraction, random,
 			func(intendedTime time.Time) {
 				p.waitWhileIdle(intendedTime)
-				next.release(intendedTime)
+				next.release(intendedTime, workers)
 			})
 		if err != nil {
 			return err
@@ -76,7 +84,7 @@ func (p *process) buildRequestArrivals(phase workload.Phase, random *rand.Rand) 
 	}
 	drawSession := generator.NewSampler(phase.Sessions, len(slots), random)
 	drawReadKey, drawWriteKey := p.newKeySampler(phase.ReadKeys, random), p.newKeySampler(phase.WriteKeys, random)
-	return arrivals{phase.Rate, *phase.EndRate, func(intendedTime time.Time) {
+	return arrivals{phase.Rate, *phase.EndRate, func(intendedTime time.Time, workers *workerPool) {
 		class, drawKey := history.WriteClass, drawWriteKey
 		if random.Float64() < phase.Mix.GetReadShare() {
 			class, drawKey = history.ReadClass, drawReadKey
@@ -84,7 +92,7 @@ func (p *process) buildRequestArrivals(phase workload.Phase, random *rand.Rand) 
 		slot := slots[drawSession()]
 		key := drawKey(slot.host)
 		if sender := p.hosts[slot.host].Load(); sender != nil {
-			sender.startOperation(class, intendedTime, func() {
+			sender.startOperation(workers, class, intendedTime, func() {
 				sender.sendRequest(class, intendedTime, sender.sessions[slot.session].Load(), key)
 			})
 		}
@@ -93,14 +101,14 @@ func (p *process) buildRequestArrivals(phase workload.Phase, random *rand.Rand) 
 
 func (p *process) buildLoginArrivals(phase workload.Phase, random *rand.Rand) arrivals {
 	drawKey := p.newKeySampler(phase.ReadKeys, random)
-	return arrivals{phase.LoginRate, phase.LoginRate, func(intendedTime time.Time) {
+	return arrivals{phase.LoginRate, phase.LoginRate, func(intendedTime time.Time, workers *workerPool) {
 		slot, hasNewClient := random.IntN(len(p.hosts)), random.Float64() < phase.NewClientFraction
 		var keys [secretsPerLogin]uint32
 		for index := range keys {
 			keys[index] = drawKey(slot)
 		}
 		if sender := p.hosts[slot].Load(); sender != nil {
-			sender.startOperation(history.FirstSecretClass, intendedTime, func() {
+			sender.startOperation(workers, history.FirstSecretClass, intendedTime, func() {
 				sender.runTransientWorkload(intendedTime, keys[:], hasNewClient)
 			})
 		}

@@ -92,7 +92,7 @@ type process struct {
 	clientCount  atomic.Int64
 	// isWritten is indexed by key.
 	isWritten []atomic.Bool
-	// load holds the arrival processes, and requests the operations that they and restarts have started.
+	// load holds the arrival processes with their operations, and requests all other operations.
 	load             errgroup.Group
 	requests         sync.WaitGroup
 	outstandingCount atomic.Int64

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,8 +22,18 @@ const (
 	maxErrorMessageCount = 100
 )
 
-// variablePattern matches the names, numbers and details in which equal errors differ.
-var variablePattern = regexp.MustCompile(`org\d+/\S+|[\d.]*\d|\(.*\)|\n.*`)
+// variablePattern matches the names and numbers in which equal errors differ.
+var variablePattern = regexp.MustCompile(`org\d+/\S+|[\d.]*\d`)
+
+// cutDetails returns the first line of message, with "_" for all that is in parentheses. That is most of a timeout's
+// message, for which a regular expression would take longer than a request.
+func cutDetails(message string) string {
+	message, _, _ = strings.Cut(message, "\n")
+	if start, end := strings.Index(message, "("), strings.LastIndex(message, ")"); start >= 0 && start < end {
+		return message[:start] + "_" + message[end+1:]
+	}
+	return message
+}
 
 // recorder collects the observations of one process and writes them as segments. It is safe for concurrent use.
 type recorder struct {
@@ -94,7 +105,7 @@ func (r *recorder) addAccessEvents(events ...history.AccessEvent) {
 func (r *recorder) countError(activity string, err error) {
 	message := client.ErrOverloaded.Error() // An overload consists mostly of this error, so it must be cheap.
 	if !errors.Is(err, client.ErrOverloaded) {
-		message = variablePattern.ReplaceAllString(err.Error(), "_")
+		message = variablePattern.ReplaceAllString(cutDetails(err.Error()), "_")
 	}
 	message = activity + ": " + message
 	r.mutex.Lock()

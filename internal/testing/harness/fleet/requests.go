@@ -109,18 +109,13 @@ func (h *host) measureOperation(class history.Class, intendedTime time.Time, sen
 	return err
 }
 
-// startOperation calls run on a new goroutine, or records a failure of this class if too many are outstanding.
-func (h *host) startOperation(class history.Class, intendedTime time.Time, run func()) {
+// startOperation calls run on one of workers, or records a failure of this class if too many are outstanding.
+func (h *host) startOperation(workers *workerPool, class history.Class, intendedTime time.Time, run func()) {
 	outstandingCount := &h.process.outstandingCount
-	if outstandingCount.Load() >= maxOutstandingCount {
+	if outstandingCount.Add(1) > maxOutstandingCount || !workers.StartTask(run) {
+		outstandingCount.Add(-1)
 		_ = h.measureOperation(class, intendedTime, func(context.Context) error { return errTooManyOutstanding })
-		return
 	}
-	outstandingCount.Add(1)
-	h.process.requests.Go(func() {
-		defer outstandingCount.Add(-1)
-		run()
-	})
 }
 
 // sendRequest is a measured read or write. session is nil while its workload logs in.

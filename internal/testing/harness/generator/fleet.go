@@ -19,7 +19,8 @@ func NewSampler(distribution *workload.Distribution, itemCount int, random *rand
 }
 
 // ReleaseArrivals calls release at the times of a Poisson process whose rate changes linearly from startRate to
-// endRate during duration. The times count from start. It does not spin, so many processes can share the cores.
+// endRate during duration. The times count from start. It sleeps on a Go timer, so many processes can share the cores,
+// and a call can be about a millisecond late.
 func ReleaseArrivals(
 	ctx context.Context, start time.Time, duration time.Duration, startRate, endRate float64, random *rand.Rand,
 	release func(intendedTime time.Time),
@@ -28,14 +29,7 @@ func ReleaseArrivals(
 	if peakRate == 0 {
 		return nil
 	}
-	arrivals, err := newPacer(start)
-	if err == nil && arrivals.timer == nil {
-		arrivals.timer, err = newPreciseTimer()
-	}
-	if err != nil {
-		return err
-	}
-	defer arrivals.closeTimer()
+	arrivals := newSleepingPacer(start)
 	for seconds := random.ExpFloat64() / peakRate; seconds < duration.Seconds(); seconds += random.ExpFloat64() / peakRate {
 		if rate := startRate + (endRate-startRate)*seconds/duration.Seconds(); random.Float64()*peakRate >= rate {
 			continue

@@ -61,7 +61,7 @@ func (g *Generator) sendSegments(ctx context.Context, log *progress.Log, segment
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	deadlines := deadlineCache{parent: ctx}
-	workers := &workerPool{runTask: func(next task) {
+	workers := &WorkerPool[task]{RunTask: func(next task) {
 		defer next.segment.outstanding.Done()
 		// A worker also sends the requests that are overdue when its own ends. That spares the pacer the
 		// wake-ups that would limit its rate.
@@ -76,7 +76,7 @@ func (g *Generator) sendSegments(ctx context.Context, log *progress.Log, segment
 			index, isClaimed = next.segment.claimOverdueRequest(request.EndTime)
 		}
 	}}
-	defer workers.stopWorkers()
+	defer workers.StopWorkers()
 	var logWrites sync.WaitGroup
 	defer logWrites.Wait()
 
@@ -92,7 +92,7 @@ func (g *Generator) sendSegments(ctx context.Context, log *progress.Log, segment
 				continue
 			}
 			segment.outstanding.Add(1)
-			if now > request.IntendedTime+maxLag || !workers.startTask(task{segment, index}) {
+			if now > request.IntendedTime+maxLag || !workers.StartTask(task{segment, index}) {
 				request.SendTime, request.EndTime = now, now
 				segment.outstanding.Done()
 				failedCount.Add(1)

@@ -2,6 +2,7 @@ package generator
 
 import (
 	"context"
+	"io"
 	"runtime"
 	"runtime/metrics"
 	"time"
@@ -37,21 +38,43 @@ type pacer struct {
 	samples       [1]metrics.Sample
 	runnableLimit uint64
 	// timer is nil if the pacer spins, and spinTimes holds how long it did in each second.
-	timer     *preciseTimer
+	timer     sleepTimer
 	spinTimes []time.Duration
 }
 
 // newPacer returns a pacer whose times count from start. The caller closes it.
 func newPacer(start time.Time) (created *pacer, err error) {
-	created = &pacer{
-		start: start, now: time.Since(start), runnableLimit: uint64(runnablePerCore * runtime.GOMAXPROCS(0)),
-		samples: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}},
-	}
-	if runtime.GOMAXPROCS(0) < minSpinCoreCount {
+	created = newSleepingPacer(start)
+	if created.timer = nil; runtime.GOMAXPROCS(0) < minSpinCoreCount {
 		created.timer, err = newPreciseTimer()
 	}
 	return created, err
 }
+
+// newSleepingPacer returns a pacer on a goTimer, which needs no closing.
+func newSleepingPacer(start time.Time) *pacer {
+	return &pacer{
+		start: start, now: time.Since(start), runnableLimit: uint64(runnablePerCore * runtime.GOMAXPROCS(0)),
+		samples: [1]metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}, timer: goTimer{},
+	}
+}
+
+type sleepTimer interface {
+	// sleepFor requires a positive duration.
+	sleepFor(duration time.Duration) error
+	io.Closer
+}
+
+// goTimer has a resolution of a millisecond on Linux. It makes no system call of its own, each of which would wake the
+// runtime's monitor thread.
+type goTimer struct{}
+
+func (goTimer) sleepFor(duration time.Duration) error {
+	time.Sleep(duration)
+	return nil
+}
+
+func (goTimer) Close() error { return nil }
 
 func (p *pacer) closeTimer() {
 	if p.timer != nil {

@@ -16,7 +16,7 @@ type preciseTimer struct {
 	ticks      [8]byte
 }
 
-func newPreciseTimer() (*preciseTimer, error) {
+func newPreciseTimer() (sleepTimer, error) {
 	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("create a timerfd: %w", err)
@@ -24,7 +24,6 @@ func newPreciseTimer() (*preciseTimer, error) {
 	return &preciseTimer{File: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor}, nil
 }
 
-// sleepFor requires a positive duration.
 func (t *preciseTimer) sleepFor(duration time.Duration) error {
 	if err := unix.TimerfdSettime(t.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}, nil); err != nil {
 		return fmt.Errorf("set a timerfd to %v: %w", duration, err)

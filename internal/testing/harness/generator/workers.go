@@ -57,21 +57,21 @@ type task struct {
 	index   int
 }
 
-// workerPool runs each task on the goroutine that became idle last. Its stack has the size that a
+// WorkerPool runs each task on the goroutine that became idle last. Its stack has the size that a
 // request needs and is still in the CPU cache, however many goroutines an earlier stall has started.
-type workerPool struct {
-	runTask     func(next task)
+type WorkerPool[Task any] struct {
+	RunTask     func(next Task)
 	workerCount int
 	goroutines  sync.WaitGroup
 
 	mutex    sync.Mutex
-	idle     []chan task
+	idle     []chan Task
 	isClosed bool
 }
 
-// startTask returns false if maxWorkerCount tasks are running. Only one goroutine may call it.
-func (p *workerPool) startTask(next task) bool {
-	var tasks chan task
+// StartTask returns false if maxWorkerCount tasks are running. Only one goroutine may call it.
+func (p *WorkerPool[Task]) StartTask(next Task) bool {
+	var tasks chan Task
 	p.mutex.Lock()
 	if last := len(p.idle) - 1; last >= 0 {
 		tasks, p.idle = p.idle[last], p.idle[:last]
@@ -82,7 +82,7 @@ func (p *workerPool) startTask(next task) bool {
 			return false
 		}
 		p.workerCount++
-		created := make(chan task, 1)
+		created := make(chan Task, 1)
 		p.goroutines.Go(func() { p.runWorker(created) })
 		tasks = created
 	}
@@ -90,10 +90,10 @@ func (p *workerPool) startTask(next task) bool {
 	return true
 }
 
-func (p *workerPool) runWorker(tasks chan task) {
+func (p *WorkerPool[Task]) runWorker(tasks chan Task) {
 	growStack(0)
 	for next := range tasks {
-		p.runTask(next)
+		p.RunTask(next)
 		p.mutex.Lock()
 		if p.isClosed {
 			close(tasks)
@@ -104,8 +104,8 @@ func (p *workerPool) runWorker(tasks chan task) {
 	}
 }
 
-// stopWorkers returns when every task has ended.
-func (p *workerPool) stopWorkers() {
+// StopWorkers returns when every task has ended.
+func (p *WorkerPool[Task]) StopWorkers() {
 	p.mutex.Lock()
 	p.isClosed = true
 	for _, tasks := range p.idle {
