@@ -45,90 +45,96 @@ func (m *Machine) PrefetchReads(batch *ReadBatch, reads []PlannedRead) {
 		return // The evaluations report it.
 	}
 	state := batch.state
+	var queue cpucache.Queue
 	var memory [mvcc.MaxPrefetchCount]prefetchedRead
 	for planned := range slices.Chunk(reads, len(memory)) {
 		group := memory[:0]
 		for index := range planned {
 			if read := &planned[index]; read.Reader != nil {
 				group = append(group, prefetchedRead{PlannedRead: read})
-				group[len(group)-1].prefetchSlots(state.latest, &m.scopeWrites)
+				group[len(group)-1].queueSlots(&queue, state.latest, &m.scopeWrites)
 			}
 		}
+		queue.Prefetch()
 		for index := range group {
-			group[index].prefetchEntries()
+			group[index].queueEntries(&queue)
 		}
+		queue.Prefetch()
 		for index := range group {
-			group[index].prefetchAccess()
+			group[index].queueAccess(&queue)
 		}
+		queue.Prefetch()
 		for index := range group {
-			group[index].prefetchPrincipalSlots()
+			group[index].queuePrincipalSlots(&queue)
 			group[index].queueKeyRecord(state, &batch.prefetcher)
 		}
+		queue.Prefetch()
 		for index := range group {
-			group[index].prefetchPrincipals()
+			group[index].queuePrincipals(&queue)
 		}
+		queue.Prefetch()
 		state.view.PrefetchIndex(&batch.prefetcher)
 	}
 }
 
-func (r *prefetchedRead) prefetchSlots(latest *publishedState, writes *scopeWrites) {
-	cpucache.PrefetchValue(r.Reader)
+func (r *prefetchedRead) queueSlots(queue *cpucache.Queue, latest *publishedState, writes *scopeWrites) {
+	cpucache.AddValue(queue, r.Reader)
 	r.name, r.isGet = wire.PeekQueryName(r.EncodedQuery)
 	if r.isGet {
-		cpucache.PrefetchValue(latest.digests.getSlot(r.name))
+		cpucache.AddValue(queue, latest.digests.getSlot(r.name))
 	}
 	if namespace := operation.SplitPath(r.name).Namespace; namespace != "" {
 		r.scopeSlot = latest.cache.scopes.findFirstSlot(namespace)
-		cpucache.PrefetchValue(r.scopeSlot)
-		cpucache.PrefetchValue(writes.getSlot(namespace))
+		cpucache.AddValue(queue, r.scopeSlot)
+		cpucache.AddValue(queue, writes.getSlot(namespace))
 	}
 }
 
-func (r *prefetchedRead) prefetchEntries() {
+func (r *prefetchedRead) queueEntries(queue *cpucache.Queue) {
 	if r.scopeSlot != nil {
 		r.scope = r.scopeSlot.Load()
-		cpucache.PrefetchValue(r.scope)
+		cpucache.AddValue(queue, r.scope)
 	}
 }
 
-func (r *prefetchedRead) prefetchAccess() {
+func (r *prefetchedRead) queueAccess(queue *cpucache.Queue) {
 	if r.scope != nil && r.scope.value.access == nil {
 		r.scope = nil
 	}
 	if r.scope != nil {
-		cpucache.PrefetchString(r.scope.key)
-		cpucache.PrefetchValue(r.scope.value.access)
+		queue.AddString(r.scope.key)
+		cpucache.AddValue(queue, r.scope.value.access)
 	}
 }
 
-func (r *prefetchedRead) prefetchPrincipalSlots() {
+func (r *prefetchedRead) queuePrincipalSlots(queue *cpucache.Queue) {
 	if r.scope == nil {
 		return
 	}
 	access, count := r.scope.value.access, 0
-	cpucache.PrefetchValue(access.record)
+	cpucache.AddValue(queue, access.record)
 	for principal := range iterateCoveringPrincipals(r.Reader.Identity.ID) {
 		if table := &access.principals; table.mayContain(len(principal)) && count < len(r.principals) {
 			probe := &r.principals[count]
 			probe.index, probe.tag = table.locatePrincipal(principal)
-			cpucache.PrefetchValue(&table.slots[probe.index])
-			cpucache.PrefetchValue(&table.slots[min(probe.index+1, len(table.slots)-1)])
+			cpucache.AddValue(queue, &table.slots[probe.index])
+			cpucache.AddValue(queue, &table.slots[min(probe.index+1, len(table.slots)-1)])
 			count++
 		}
 	}
 }
 
-func (r *prefetchedRead) prefetchPrincipals() {
+func (r *prefetchedRead) queuePrincipals(queue *cpucache.Queue) {
 	if r.scope == nil {
 		return
 	}
 	access := r.scope.value.access
 	if !r.isGet {
-		cpucache.PrefetchValue(access.record.DataKeyStatus)
+		cpucache.AddValue(queue, access.record.DataKeyStatus)
 	}
 	for _, probe := range r.principals {
 		if table := &access.principals; probe.tag != 0 {
-			cpucache.PrefetchString(table.slots[table.findTag(probe.index, probe.tag)].principal)
+			queue.AddString(table.slots[table.findTag(probe.index, probe.tag)].principal)
 		}
 	}
 }

@@ -22,11 +22,12 @@ type prefetchedRow struct {
 }
 
 // prefetchRows lets the cache misses of the small reads from first on overlap, unless it has covered first already.
-// Each stage starts one miss for all rows.
+// Each stage queues one miss for all rows, because a lock between two loads would keep them from overlapping.
 func (l *Loop) prefetchRows(first *request) {
 	if first == nil || first.isPrefetched || first.next == nil || l.now.Sub(first.queuedTime) >= MaxRowWait {
 		return
 	}
+	var queue cpucache.Queue
 	var memory [prefetchCount]prefetchedRow
 	rows, channels := memory[:0], &l.server.channels
 	for r, readCount := first, 0; r != nil && readCount < prefetchCount; r = r.next {
@@ -34,23 +35,26 @@ func (l *Loop) prefetchRows(first *request) {
 		hasChannel := r.channel != nil || r.getCredential() != nil
 		if hasChannel && r.readCount > 0 && !r.isBulk() {
 			rows = append(rows, prefetchedRow{request: r, channel: r.channel})
-			r.prefetchOwnMemory()
+			r.queueOwnMemory(&queue)
 		}
 	}
+	queue.Prefetch()
 	for _, row := range rows {
 		if row.channel == nil {
-			cpucache.PrefetchValue(channels.guessChannel(row.request.getCredential().GetChannelID()))
+			cpucache.AddValue(&queue, channels.guessChannel(row.request.getCredential().GetChannelID()))
 		}
 	}
+	queue.Prefetch()
 	for index := range rows {
 		row := &rows[index]
 		if row.channel == nil {
 			row.channel = channels.findChannel(row.request.getCredential().GetChannelID())
 		}
 		if row.channel != nil {
-			row.channel.prefetchSessions()
+			row.channel.queueSessions(&queue)
 		}
 	}
+	queue.Prefetch()
 	planned := l.plannedReads
 	for _, row := range rows {
 		if row.channel != nil {
@@ -62,26 +66,26 @@ func (l *Loop) prefetchRows(first *request) {
 	l.plannedReads = planned[:0]
 }
 
-// prefetchOwnMemory covers what r refers to directly. A request that has been held finds none of it in the cache.
-func (r *request) prefetchOwnMemory() {
-	cpucache.PrefetchValue(r.link.peekRecord(r.row.Id))
+// queueOwnMemory covers what r refers to directly. A request that has been held finds none of it in the cache.
+func (r *request) queueOwnMemory(queue *cpucache.Queue) {
+	cpucache.AddValue(queue, r.link.peekRecord(r.row.Id))
 	if r.channel == nil {
-		cpucache.PrefetchValue(r.getServer().channels.getRecentSlot(r.getCredential().GetChannelID()))
+		cpucache.AddValue(queue, r.getServer().channels.getRecentSlot(r.getCredential().GetChannelID()))
 		return
 	}
-	cpucache.PrefetchValue(r.channel)
-	cpucache.PrefetchValue(r.quota)
-	cpucache.PrefetchSlice(r.buffer[:min(len(r.buffer), reusedBufferBytes)])
-	cpucache.PrefetchSlice(r.statements[:cap(r.statements)])
-	cpucache.PrefetchSlice(r.updates.pending)
-	cpucache.PrefetchSlice(r.updates.selection)
+	cpucache.AddValue(queue, r.channel)
+	cpucache.AddValue(queue, r.quota)
+	cpucache.AddSlice(queue, r.buffer[:min(len(r.buffer), reusedBufferBytes)])
+	cpucache.AddSlice(queue, r.statements[:cap(r.statements)])
+	cpucache.AddSlice(queue, r.updates.pending)
+	cpucache.AddSlice(queue, r.updates.selection)
 }
 
-func (c *Channel) prefetchSessions() {
+func (c *Channel) queueSessions(queue *cpucache.Queue) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.sessions) <= maxPrefetchedSessionCount {
-		cpucache.PrefetchSlice(c.sessions)
+		cpucache.AddSlice(queue, c.sessions)
 	}
 }
 

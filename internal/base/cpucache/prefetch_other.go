@@ -1,7 +1,0 @@
-//go:build !amd64 && !arm64
-
-package cpucache
-
-import "unsafe"
-
-func prefetchRange(unsafe.Pointer, uintptr) {}
