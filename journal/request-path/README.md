@@ -72,3 +72,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2600-the-change-of-the-default](2600-the-change-of-the-default.md) | What the tests and scripts of streams found on independent requests |
 | [2601-an-upgrade-with-an-outage](2601-an-upgrade-with-an-outage.md) | The upgrade across the change of the client protocol |
 | [2882-a-stale-refusal-failed-later-writes](2882-a-stale-refusal-failed-later-writes.md) | A stale refusal failed later writes (seed 6161100459), and reads that held up a repetition (seed 7000100654) |
+| [2820-refusing-the-excess](2820-refusing-the-excess.md) | An overload refused nothing, and key checks hid the delay of writes |
+| [2821-standbys-and-slow-links](2821-standbys-and-slow-links.md) | Standbys after an overload, a probe for hung gateways, and writes behind one slow link |

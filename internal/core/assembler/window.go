@@ -22,7 +22,7 @@ const (
 	minCalmWindow      = 1024
 	minCongestedWindow = 16
 	// Writes wait in consensus, which no member reports. So their latency counts as queueing delay where it exceeds
-	// the shortest by writeLatencyMargin. A window of writes holds few, because they take long.
+	// twice the shortest by writeLatencyMargin. A window of writes holds few, because they take long.
 	writeLatencyMargin = 100 * time.Millisecond
 	minWriteWindow     = 4
 	// maxTransitTime bounds the time outside the member's queue for which a window has room.
@@ -121,7 +121,7 @@ func (w *window) estimateWriteDelay(cost int, latency, queueDelay time.Duration)
 	if latency-queueDelay < w.minWriteLatency || float64(w.openCost-cost) <= 2*w.minSize {
 		w.minWriteLatency = latency - queueDelay
 	}
-	queueDelay = max(queueDelay, latency-w.minWriteLatency-writeLatencyMargin)
+	queueDelay = max(queueDelay, latency-2*w.minWriteLatency-writeLatencyMargin)
 	w.minWriteDelay = min(w.minWriteDelay, queueDelay)
 	return queueDelay
 }

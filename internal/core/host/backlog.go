@@ -102,6 +102,11 @@ func (h *Host) isThrottled(current *lane) bool {
 	return h.now.Before(current.load.throttleEndTime) && h.isOverloaded(current)
 }
 
+// isShed reports an overloaded lane that is throttled, or has recently been.
+func (h *Host) isShed(current *lane) bool {
+	return h.isOverloaded(current) && !h.isDue(current.load.getCalmTime())
+}
+
 // lacksCredit reports an operation that its lane's throttle keeps from being sent now.
 func (h *Host) lacksCredit(o *Operation) bool {
 	load := &o.lane.load
@@ -145,7 +150,7 @@ func (h *Host) shouldDefer(o *Operation) bool {
 // advanceDeferred refuses the deferred operations that have no time or space left, and resumes the others one request
 // at a time, while the lane has nothing else to send.
 func (h *Host) advanceDeferred(current *lane) {
-	isShed := !h.isDue(current.load.getCalmTime()) && h.isOverloaded(current)
+	isShed := h.isShed(current)
 	// A burst of puts reaches the lane of writes as a lasting excess, at the rate of its key checks.
 	keepsNone := isShed && !current.hasWrites()
 	for !current.deferred.IsEmpty() && h.isServing(current) {

@@ -64,6 +64,7 @@ type fixture struct {
 	// requests holds all that the host has sent, and hints all that it has passed on.
 	requests []sentRequest
 	hints    []host.Hints
+	reads    []*operation
 }
 
 type event struct {

@@ -104,7 +104,14 @@ func (l *lane) getPurpose() purpose {
 	return forRequests
 }
 
-func (l *lane) awaitsRepetition() bool { return !l.failed.IsEmpty() && l.repetition == nil }
+// awaitsRepetition reports a lane with failed operations to send. Key checks wait for the end of their throttle,
+// because their late puts would take the capacity of the timely ones.
+func (h *Host) awaitsRepetition(current *lane) bool {
+	if current.failed.IsEmpty() || current.repetition != nil {
+		return false
+	}
+	return current.kind != keyChecks || !h.isShed(current)
+}
 
 // countWaiting takes an operation that has entered or left its flow.
 func (l *lane) countWaiting(o *Operation, change int) {
@@ -137,7 +144,7 @@ func (h *Host) dispatchLanes() {
 		for canSend && !current.queue.IsEmpty() && h.hasRoom(current) && h.peekOperation(current, &current.queue) != nil {
 			h.startBatch(current, &current.queue)
 		}
-		if !canSend || !current.awaitsRepetition() {
+		if !canSend || !h.awaitsRepetition(current) {
 			continue
 		}
 		if current.kind == commands {

@@ -40,7 +40,15 @@ func (f *fixture) queueRead(session *host.Session, query *wire.Query, timeout ti
 		o.read.CallerDeadline = f.now.Add(timeout)
 	}
 	f.host.StartRead(f.now, session, &o.read, false)
+	f.reads = append(f.reads, o)
 	return o
+}
+
+// cancelReads ends every read of queueRead that is open.
+func (f *fixture) cancelReads() {
+	for _, o := range f.reads {
+		f.host.Cancel(&o.read.Operation)
+	}
 }
 
 func (f *fixture) startGet(session *host.Session) *operation {

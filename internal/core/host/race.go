@@ -65,7 +65,7 @@ func (h *Host) sendCopyIfDue(b *batch) (lacksBudget bool) {
 		return false
 	}
 	use, level := b.lane.getPurpose(), failoverPriority
-	isWaiting := func(other *lane) bool { return other.getPurpose() == use && other.awaitsRepetition() }
+	isWaiting := func(other *lane) bool { return other.getPurpose() == use && h.awaitsRepetition(other) }
 	if h.budget.hasPaidCopy[use] && slices.ContainsFunc(h.lanes, isWaiting) {
 		return true
 	}

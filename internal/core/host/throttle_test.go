@@ -127,7 +127,7 @@ func TestF6FixedNumberOfCallersIsNotRefused(t *testing.T) {
 		"idle host": func(t *testing.T) *fixture { return newFixture(t, localRoundTrips) },
 		"after an overload": func(t *testing.T) *fixture {
 			f, _ := newOverloadedFixture(t)
-			f.refuseRequests(0)
+			f.cancelReads()
 			f.runFor(10 * time.Second)
 			return f
 		},
@@ -135,12 +135,14 @@ func TestF6FixedNumberOfCallersIsNotRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := prepare(t)
 			f.reportDelay(10*ms, allMembers...)
-			f.limitReadRate(1000, f.gateways...)
+			f.limitReadRate(5000, f.gateways...)
 			var gets []*operation
-			for range 3000 {
+			for range 10_000 {
 				gets = append(gets, f.queueRead(f.session, buildGet(testKey), 0))
 			}
 			f.applyEffects()
+			f.runFor(2 * time.Second)
+			f.refuseRequests(0)
 			f.requireSuccess(gets...)
 		})
 	}
@@ -194,4 +196,23 @@ func TestF1WritesGetMoreTimeFromAFailedCopyUntilOneIsInTime(t *testing.T) {
 	require.Zero(t, countCopiesOfPut(1800*ms))
 	require.Zero(t, countCopiesOfPut(0))
 	require.Positive(t, countCopiesOfPut(600*ms))
+}
+
+func TestF6FailedKeyChecksWaitForTheEndOfTheOverload(t *testing.T) {
+	f := newFixture(t, localRoundTrips)
+	f.reportDelay(10*ms, allMembers...)
+	f.refuseSelected(func(sent sentRequest, draw float64) bool { return sent.IsRepetition || draw < 0.4 })
+	query := &wire.Query{Kind: &wire.Query_DataKeyStatus{DataKeyStatus: &wire.DataKeyStatusQuery{Key: testKey}}}
+	var checks []*operation
+	for index := range 800 {
+		if index == 400 {
+			f.requests = nil
+		}
+		checks = append(checks, f.queueRead(f.session, query, 0))
+		f.applyEffects()
+		f.runFor(10 * ms)
+	}
+	require.Zero(t, f.countRequests(func(sent sentRequest) bool { return sent.IsRepetition && sent.gateway == 0 }))
+	f.refuseRequests(0)
+	f.waitForCompletion(checks...)
 }

@@ -162,6 +162,70 @@ var exchangeGuards = []guard{
 		forceFalse(hostPackage+"/lane.go", "h.now.Sub(first.startTime) > delayedReadAge"),
 	},
 	{
+		"f6_no_throttle", "TestF6LastingExcessIsRefusedAtOnceAndUnsent", anyAssertion,
+		forceFalse(hostPackage+"/backlog.go", "h.now.Before(current.load.throttleEndTime)"),
+	},
+	{
+		"f6_excess_is_deferred", "TestF6LastingExcessIsRefusedAtOnceAndUnsent", anyAssertion,
+		forceFalse(hostPackage+"/backlog.go", "!current.hasWrites()"),
+	},
+	{
+		"f6_exempt_reads_throttled", "TestF6ExemptReadsAreNeverRefused", anyAssertion,
+		forceFalse(hostPackage+"/backlog.go", "!o.isRefusable"),
+	},
+	{
+		"f6_overload_outlives_idle_period", "TestF6FixedNumberOfCallersIsNotRefused", anyAssertion,
+		forceFalse(hostPackage+"/backlog.go", "interval > maxSampleInterval+2*min(duration, l.lastDuration)"),
+	},
+	{
+		"f6_late_key_checks_compete", "TestF6FailedKeyChecksWaitForTheEndOfTheOverload", anyAssertion,
+		forceTrue(hostPackage+"/lane.go", "current.kind != keyChecks"),
+	},
+	{
+		"f1_standby_never_released", "TestF1StandbyThatFailedInAnOverloadReturnsSoonAfterIt", anyAssertion,
+		forceFalse(hostPackage+"/gateway.go", "!standby.hasFailedAlone"),
+	},
+	{
+		"f1_standby_always_released", "TestF1StandbyThatFailedAloneKeepsItsPenalty", anyAssertion,
+		forceTrue(hostPackage+"/gateway.go", "!standby.hasFailedAlone"),
+	},
+	{
+		"f1_write_without_probe", "TestF1HungGatewayDelaysAWriteLessThanItsTimeout", anyAssertion,
+		forceFalse(hostPackage+"/batch.go", "h.isGatewayHung(b)"),
+	},
+	{
+		"f1_slow_link_ignored", "TestF1WritesGetMoreTimeFromAFailedCopyUntilOneIsInTime", anyAssertion,
+		forceFalse(hostPackage+"/batch.go", "b.lane.hasSlowLink"),
+	},
+	{
+		"f3_key_checks_hide_writes", "TestF3ExcessOfPutsIsShedAtTheirKeyChecks", anyAssertion,
+		forceFalse(assemblerPackage+"/window.go", "w.minWriteDelay != never"),
+	},
+	{
+		"f3_write_shed_twice", "TestF3OnlyAWriteAfterARecentKeyCheckSkipsTheQueue", anyAssertion,
+		forceFalse(assemblerPackage+"/admission.go", "r.followsKeyCheck()"),
+	},
+	{
+		"f3_fetches_wait_for_writes", "TestF3ExcessOfPutsIsShedAtTheirKeyChecks", anyAssertion,
+		forceFalse(assemblerPackage+"/request.go", "header.FetchesKeys"),
+	},
+	{
+		"f3_write_latency_fixed", "TestF3SlowerConsensusStopsCountingAsAQueue", anyAssertion,
+		forceFalse(assemblerPackage+"/window.go", "float64(w.openCost-cost) <= 2*w.minSize"),
+	},
+	{
+		"f3_link_queue_unbounded", "TestF3WriteWaitsBehindUnsentDataUnlessThatIsBulk", anyAssertion,
+		forceTrue(assemblerPackage+"/admission.go", "l.hasTimeForWrite(r.class)"),
+	},
+	{
+		"f3_key_checks_compete", "TestF3RepetitionsAndBulkRequestsGetOnlyTheSpareCapacity", anyAssertion,
+		forceFalse(assemblerPackage+"/request.go", "r.isRepetition && r.class == smallWrites"),
+	},
+	{
+		"f3_long_wait_in_overload", "TestF3RequestsWaitOnlyBrieflyAfterARefusal", anyAssertion,
+		forceTrue(assemblerPackage+"/admission.go", "g.now >= queue.calmTime"),
+	},
+	{
 		"f1_no_sample", "TestF1SampleExposesGatewayThatAnswersJustInTime", anyAssertion,
 		forceFalse(hostPackage+"/race.go", "g.unsampledCount >= sampleInterval"),
 	},
