@@ -76,6 +76,10 @@ func (f engineFixture) testEngine(t *testing.T) {
 // after 2 s, so an attempt that a busy machine delays that long is repeated.
 func (f *fixture) runUntilStep(t *testing.T, rotation config.Rotation, lastStep credrotation.Step) (attempt *rotator.Attempt) {
 	rotation.Timeout = &config.Duration{Duration: stepTimeout}
+	if rotation.Engine == config.EngineCommand && lastStep == credrotation.StepPublish {
+		// It has no fence, and the repetition of an attempt that has published would rotate twice.
+		rotation.Timeout.Duration = endtoend.OperationTimeout
+	}
 	credential := f.openCredential(t, rotation)
 	endtoend.WaitUntil(t, func() (err error) {
 		attempt, err = credential.StartAttempt(t.Context())
