@@ -54,10 +54,10 @@ $(PEER_DIRECTORY)/kubernetes/bin/helm:
 	micromamba create --yes --quiet --prefix "$(PEER_DIRECTORY)/kubernetes" --override-channels --channel conda-forge \
 		kubernetes-server=1.34.3 kubernetes-client=1.34.3 kubernetes-helm=4.2.0 etcd
 
-# Causes each alert's fault under a real Prometheus, on 14 clusters at once. Takes 17 minutes, and needs micromamba.
+# Causes each alert's fault under a real Prometheus, on 15 clusters at once. Takes 17 minutes, and needs micromamba.
 .PHONY: test-alerts
 test-alerts: $(PEER_DIRECTORY)/prometheus/bin/prometheus
-	go test -count=1 -v -timeout 40m -parallel 14 ./internal/testing/endtoend/alerts -prometheus "$<" $(ALERT_TEST_FLAGS)
+	go test -count=1 -v -timeout 40m -parallel 15 ./internal/testing/endtoend/alerts -prometheus "$<" $(ALERT_TEST_FLAGS)
 $(PEER_DIRECTORY)/prometheus/bin/prometheus:
 	micromamba create --yes --quiet --prefix "$(PEER_DIRECTORY)/prometheus" --override-channels --channel conda-forge prometheus=2.34.0
 

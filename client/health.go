@@ -38,6 +38,10 @@ type MemberHealth struct {
 	// These are what f+1 members state about this one, or all that answered if they are fewer (M7).
 	HasDeferredRevocation bool `json:"has_deferred_revocation"`
 	IsKeyOverdue          bool `json:"is_key_overdue"`
+	// LinkDelay is what queues in the member's network or for its processor add to a round trip. DiskLatency is its time
+	// for a sync or an execution. Each is at most an hour, and the highest that f+1 voters state.
+	LinkDelay   time.Duration `json:"link_delay_ns"`
+	DiskLatency time.Duration `json:"disk_latency_ns"`
 	// Equivocation was verified by this client.
 	Equivocation *Equivocation `json:"equivocation,omitempty"`
 }
@@ -90,8 +94,24 @@ func (s *ClusterStatus) addHealth(clusterID wire.Digest, members *membership.Mem
 			return count >= min(len(voterReports), members.GetFaultCount()+1)
 		}
 		member.HasDeferredRevocation, member.IsKeyOverdue = isConfirmed((*wire.MemberReport).GetHasDeferredRevocation), isConfirmed((*wire.MemberReport).GetIsKeyOverdue)
+		member.LinkDelay = selectConfirmedDelay(members, voterReports, index, (*wire.MemberReport).GetLinkDelayNs)
+		member.DiskLatency = selectConfirmedDelay(members, voterReports, index, (*wire.MemberReport).GetDiskLatencyNs)
 	}
 	s.addEquivocations(clusterID, members, answers)
+}
+
+// selectConfirmedDelay returns the highest delay of member that f+1 reports state or exceed. So neither f liars, nor f
+// slow replicas, to which every peer seems slow, make another member appear slow.
+func selectConfirmedDelay(
+	members *membership.MemberList, reports []*wire.StatusReport, member int, getDelayNs func(*wire.MemberReport) uint64,
+) time.Duration {
+	delaysNs := make([]uint64, max(len(reports), members.GetFaultCount()+1))
+	for index, report := range reports {
+		if member < len(report.Members) {
+			delaysNs[index] = getDelayNs(report.Members[member])
+		}
+	}
+	return time.Duration(min(members.SelectConfirmedValue(delaysNs), uint64(time.Hour)))
 }
 
 // addEquivocations ignores a proof that does not verify, such as one under a root that was replaced. The thief of

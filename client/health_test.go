@@ -2,10 +2,30 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
+
+func TestFaultCountOfReportsMakesNoMemberSlow(t *testing.T) {
+	members := pkitest.NewCluster(pkitest.Options{MemberCount: 7}).Genesis.Epoch.MemberList
+	selectDelay := func(delaysNs ...uint64) time.Duration {
+		reports := []*wire.StatusReport{{}} // It omits the member.
+		for _, delayNs := range delaysNs {
+			reports = append(reports, &wire.StatusReport{Members: []*wire.MemberReport{{LinkDelayNs: delayNs}}})
+		}
+		return selectConfirmedDelay(members, reports, 0, (*wire.MemberReport).GetLinkDelayNs)
+	}
+	require.EqualValues(t, 7, selectDelay(math.MaxUint64, 1, 7, math.MaxUint64, 2, 3))
+	require.EqualValues(t, 500, selectDelay(0, 0, 500, 600, 700))
+	require.Zero(t, selectDelay(math.MaxUint64))
+	require.Equal(t, time.Hour, selectDelay(math.MaxUint64, math.MaxUint64, math.MaxUint64))
+}
 
 func TestCheckSafeToStop(t *testing.T) {
 	for expectedReason, edit := range map[string]func(*MemberStatus){

@@ -81,6 +81,34 @@ groups:
         annotations:
           summary: "{{ $labels.member }} keeps leaving the requests of most agents unanswered. It may be slow, and need not be malicious."
           runbook: docs/operations/alerts.md#heptadmemberlate
+      - alert: HeptadMemberSlow
+        expr: >-
+          quantile_over_time(0.5, heptad_replica_member_link_delay_seconds[3m])
+          + quantile_over_time(0.5, heptad_replica_member_disk_latency_seconds[3m]) >= 0.1
+          and heptad_replica_member_connected == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The network, processor or disk of {{ $labels.member }} delays its votes by over 100 ms."
+          runbook: docs/operations/alerts.md#heptadmemberslow
+      - alert: HeptadSlowWrites
+        expr: >-
+          sum by (instance) (increase(heptad_replica_request_duration_seconds_bucket{kind="write", outcome="ok", le="0.3"}[5m])) + 10
+          < 0.95 * sum by (instance) (increase(heptad_replica_request_duration_seconds_count{kind="write", outcome="ok"}[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5% of writes take over 300 ms at this replica."
+          runbook: docs/operations/alerts.md#heptadslowwrites
+      - alert: HeptadSlowReads
+        expr: >-
+          sum by (instance) (increase(heptad_agent_request_duration_seconds_bucket{method="get", code="200", le="0.15"}[5m])) + 10
+          < 0.95 * sum by (instance) (increase(heptad_agent_request_duration_seconds_count{method="get", code="200"}[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 5% of this agent's reads take over 150 ms."
+          runbook: docs/operations/alerts.md#heptadslowreads
       - alert: HeptadRevocationDeferred
         expr: heptad_replica_member_revocation_deferred == 1
         for: 30s

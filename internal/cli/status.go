@@ -179,6 +179,7 @@ func formatStatus(status statusRecord) string {
 				member.Company, proof.PublicKey, proof.Epoch, proof.View)
 		}
 	}
+	notes.WriteString(formatSlowMembers(status.ClusterStatus))
 	notes.WriteString(formatPendingProposals(status))
 	for _, request := range status.EscrowRequests {
 		notes.WriteString("\nEscrow " + formatEscrowRequest(request))

@@ -2004,10 +2004,12 @@ func (x *StatusReport) GetIsStalled() bool {
 
 // MemberReport is what the reporting replica knows about one member.
 type MemberReport struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Keys        *MemberKeys            `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`                                   // In the reported epoch.
-	IsConnected bool                   `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"` // Its channel to the reporting replica is bound.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Keys          *MemberKeys            `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`                                           // In the reported epoch.
+	IsConnected   bool                   `protobuf:"varint,3,opt,name=is_connected,json=isConnected,proto3" json:"is_connected,omitempty"`         // Its channel to the reporting replica is bound.
+	LinkDelayNs   uint64                 `protobuf:"varint,4,opt,name=link_delay_ns,json=linkDelayNs,proto3" json:"link_delay_ns,omitempty"`       // By how much its round trip from the reporting replica exceeds the recent minimum.
+	DiskLatencyNs uint64                 `protobuf:"varint,5,opt,name=disk_latency_ns,json=diskLatencyNs,proto3" json:"disk_latency_ns,omitempty"` // What it states to the reporting replica for a sync or an execution.
 	// From the reporting replica's state (M7).
 	HasDeferredRevocation bool `protobuf:"varint,50,opt,name=has_deferred_revocation,json=hasDeferredRevocation,proto3" json:"has_deferred_revocation,omitempty"`
 	IsKeyOverdue          bool `protobuf:"varint,51,opt,name=is_key_overdue,json=isKeyOverdue,proto3" json:"is_key_overdue,omitempty"` // Its keys were installed more than two rotation intervals ago.
@@ -2064,6 +2066,20 @@ func (x *MemberReport) GetIsConnected() bool {
 		return x.IsConnected
 	}
 	return false
+}
+
+func (x *MemberReport) GetLinkDelayNs() uint64 {
+	if x != nil {
+		return x.LinkDelayNs
+	}
+	return 0
+}
+
+func (x *MemberReport) GetDiskLatencyNs() uint64 {
+	if x != nil {
+		return x.DiskLatencyNs
+	}
+	return 0
 }
 
 func (x *MemberReport) GetHasDeferredRevocation() bool {
@@ -2467,11 +2483,13 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x13equivocation_proofs\x188 \x03(\v2\x1c.heptad.v1.EquivocationProofR\x12equivocationProofs\x12\x1e\n" +
 	"\vlog_time_ns\x189 \x01(\x03R\tlogTimeNs\x12\x1d\n" +
 	"\n" +
-	"is_stalled\x18: \x01(\bR\tisStalled\"\xce\x01\n" +
+	"is_stalled\x18: \x01(\bR\tisStalled\"\x9a\x02\n" +
 	"\fMemberReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04keys\x18\x02 \x01(\v2\x15.heptad.v1.MemberKeysR\x04keys\x12!\n" +
-	"\fis_connected\x18\x03 \x01(\bR\visConnected\x126\n" +
+	"\fis_connected\x18\x03 \x01(\bR\visConnected\x12\"\n" +
+	"\rlink_delay_ns\x18\x04 \x01(\x04R\vlinkDelayNs\x12&\n" +
+	"\x0fdisk_latency_ns\x18\x05 \x01(\x04R\rdiskLatencyNs\x126\n" +
 	"\x17has_deferred_revocation\x182 \x01(\bR\x15hasDeferredRevocation\x12$\n" +
 	"\x0eis_key_overdue\x183 \x01(\bR\fisKeyOverdue\"3\n" +
 	"\aCounter\x12\x12\n" +

@@ -802,6 +802,8 @@ func (m *MemberReport) CloneVT() *MemberReport {
 	r.Name = m.Name
 	r.Keys = m.Keys.CloneVT()
 	r.IsConnected = m.IsConnected
+	r.LinkDelayNs = m.LinkDelayNs
+	r.DiskLatencyNs = m.DiskLatencyNs
 	r.HasDeferredRevocation = m.HasDeferredRevocation
 	r.IsKeyOverdue = m.IsKeyOverdue
 	if len(m.unknownFields) > 0 {
@@ -2245,6 +2247,12 @@ func (this *MemberReport) EqualVT(that *MemberReport) bool {
 		return false
 	}
 	if this.IsConnected != that.IsConnected {
+		return false
+	}
+	if this.LinkDelayNs != that.LinkDelayNs {
+		return false
+	}
+	if this.DiskLatencyNs != that.DiskLatencyNs {
 		return false
 	}
 	if this.HasDeferredRevocation != that.HasDeferredRevocation {
@@ -4252,6 +4260,16 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.DiskLatencyNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskLatencyNs))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.LinkDelayNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LinkDelayNs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IsConnected {
 		i--
 		if m.IsConnected {
@@ -5328,6 +5346,12 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.IsConnected {
 		n += 2
+	}
+	if m.LinkDelayNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LinkDelayNs))
+	}
+	if m.DiskLatencyNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskLatencyNs))
 	}
 	if m.HasDeferredRevocation {
 		n += 3
@@ -9883,6 +9907,44 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsConnected = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkDelayNs", wireType)
+			}
+			m.LinkDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkDelayNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLatencyNs", wireType)
+			}
+			m.DiskLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskLatencyNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasDeferredRevocation", wireType)
@@ -14842,6 +14904,44 @@ func (m *MemberReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsConnected = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkDelayNs", wireType)
+			}
+			m.LinkDelayNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LinkDelayNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskLatencyNs", wireType)
+			}
+			m.DiskLatencyNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskLatencyNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasDeferredRevocation", wireType)

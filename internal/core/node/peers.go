@@ -37,6 +37,9 @@ type peer struct {
 	hasSentStatus         bool
 	firstExecutedSequence uint64
 	statusArrivalTime     time.Time
+	// peakDiskLatency is the highest that the member has stated since peakTime. It serves only operators.
+	peakDiskLatency time.Duration
+	peakTime        time.Time
 	// transferNoticeTime is when the start of its transfer last made a status due (O9).
 	transferNoticeTime time.Time
 

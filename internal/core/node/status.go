@@ -15,6 +15,8 @@ const (
 	idleDelay      = time.Second
 	// stallTimeout exceeds the second between an idle cluster's blocks, plus a commit on slow disks.
 	stallTimeout = 5 * time.Second
+	// peakLifetime spans two blocks of an idle cluster. A stated disk latency decays between syncs.
+	peakLifetime = 2 * time.Second
 	// minStatusSpacing bounds the statuses that peers can cause between periodic ones.
 	minStatusSpacing = 250 * time.Microsecond
 )
@@ -144,6 +146,10 @@ func (ShutdownStarted) applyTo(n *Node) { n.reporter.isLeaving, n.reporter.isDue
 func (n *Node) handleStatus(member int, status *wire.Status) {
 	sender := n.peers[member]
 	sender.statusArrivalTime = n.clock.Now
+	latency := max(0, time.Duration(status.DiskLatencyNs))
+	if latency >= sender.peakDiskLatency || n.clock.Now.Sub(sender.peakTime) > peakLifetime {
+		sender.peakDiskLatency, sender.peakTime = latency, n.clock.Now
+	}
 	sender.renewLeases(status, n.clock.Now)
 	// A member that restarts may have lost its last decisions (O5), and need this replica's votes to repeat them.
 	if !sender.hasSentStatus || status.ExecutedSequence < sender.firstExecutedSequence {
@@ -212,6 +218,10 @@ type PeerStatus struct {
 	Status     *wire.Status
 	StatusTime time.Time
 	RoundTrip  time.Duration
+	// LinkDelay is the part of RoundTrip that queues cause, in the network or for either replica's processor.
+	LinkDelay time.Duration
+	// DiskLatency is the highest that the member has stated recently.
+	DiskLatency time.Duration
 }
 
 // GetStatus describes the replica at now.
@@ -240,7 +250,12 @@ func (n *Node) GetStatus(now time.Time) Status {
 	}
 	for member := range n.peers {
 		received, roundTrip := n.core.GetPeerStatus(member)
-		status.Peers[member] = PeerStatus{IsBound: n.peers[member].binding != nil, Status: received, StatusTime: n.clock.ConvertToWallTime(n.peers[member].statusArrivalTime), RoundTrip: roundTrip}
+		status.Peers[member] = PeerStatus{
+			IsBound: n.peers[member].binding != nil, Status: received,
+			StatusTime: n.clock.ConvertToWallTime(n.peers[member].statusArrivalTime),
+			RoundTrip:  roundTrip, LinkDelay: max(0, roundTrip-n.core.GetPeerMinRoundTrip(member)),
+			DiskLatency: n.peers[member].peakDiskLatency,
+		}
 	}
 	return status
 }

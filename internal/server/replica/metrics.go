@@ -152,5 +152,7 @@ func (c statusCollector) collectMember(sink metricSink, member int, entry *wire.
 		offset := time.Unix(0, peer.Status.WallTimeNs).Sub(peer.StatusTime.Add(-peer.RoundTrip / 2))
 		addGauge("clock_offset_seconds", "The member's stated time minus this replica's.", offset.Seconds())
 		addGauge("round_trip_seconds", "Median round trip time to the member.", peer.RoundTrip.Seconds())
+		addGauge("link_delay_seconds", "The round trip to the member above its recent minimum.", peer.LinkDelay.Seconds())
+		addGauge("disk_latency_seconds", "The member's stated time for a sync or an execution.", peer.DiskLatency.Seconds())
 	}
 }

@@ -74,6 +74,7 @@ func (r *replica) convertStatus(status node.Status, now time.Time) *wire.StatusR
 	}
 	for member, peer := range status.Peers {
 		entry := &wire.MemberReport{Name: r.members.getName(member), Keys: status.Epoch.GetMemberKeys(member), IsConnected: member == r.self || peer.IsBound}
+		entry.LinkDelayNs, entry.DiskLatencyNs = uint64(peer.LinkDelay), uint64(peer.DiskLatency)
 		r.addKeyHealth(entry, status, member)
 		report.Members = append(report.Members, entry)
 	}

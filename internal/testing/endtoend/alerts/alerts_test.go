@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -172,6 +173,41 @@ func TestSlowAndFullDisk(t *testing.T) {
 	f.waitForAlerts("SlowDisk")
 	f.setFault(0, fullDiskFault)
 	f.waitForAlerts("DiskFull")
+}
+
+func TestSlowDisksOfTheQuorum(t *testing.T) {
+	f := startFixture(t, endtoend.Options{})
+	slowMembers := []int{4, 5, 6}
+	for _, member := range slowMembers {
+		f.enableFaults(member)
+	}
+	f.startAgent()
+	f.startPrometheus()
+	for _, member := range slowMembers {
+		f.setFault(member, slowDiskFault)
+	}
+	f.allowedAlerts = []string{"SlowReads"} // A read can wait for a write of its key.
+	f.waitForAlerts("MemberSlow org5", "MemberSlow org6", "MemberSlow org7", "SlowWrites")
+	endtoend.WaitUntil(t, func() error {
+		if output := f.RequireCommand(0, "status"); strings.Count(output, "It delays the quorum: 4 other") != 3 {
+			return fmt.Errorf("expected three slow members in %s", output)
+		}
+		return nil
+	})
+}
+
+func TestStarvedMembersOfTheQuorum(t *testing.T) {
+	f := startFixture(t, endtoend.Options{})
+	f.startAgent()
+	f.startPrometheus()
+	f.startWorker(100*time.Millisecond, func(context.Context) error {
+		f.PauseReplicas(4, 5, 6)
+		defer f.ResumeReplicas(4, 5, 6)
+		time.Sleep(400 * time.Millisecond)
+		return nil
+	})
+	f.allowedAlerts = []string{"SlowWrites", "MemberSlow org5", "MemberSlow org6", "MemberSlow org7"}
+	f.waitForAlerts("SlowReads")
 }
 
 func TestExhaustedBudgets(t *testing.T) {
