@@ -27,7 +27,7 @@ type Interval struct {
 	Generator Usage   `json:"generator"`
 	// GeneratorSpinCores is the part of the generator's CPU use in which it waited for the next request's time.
 	GeneratorSpinCores float64 `json:"generator_spin_cores"`
-	// NetworkBytes and NetworkPacketCount are what all processes of this machine sent, with headers.
+	// NetworkBytes and NetworkPacketCount are what this machine's busiest network device sent, with headers.
 	NetworkBytes       uint64 `json:"network_bytes"`
 	NetworkPacketCount uint64 `json:"network_packet_count"`
 	// DiskWriteBytes is what the disks of this machine wrote. The figure of a process would count whole cached pages.
@@ -49,6 +49,19 @@ type Measurement struct {
 type sampler struct {
 	cpuSecondsByPID map[int]float64
 	machineTotals   Interval
+	devices         procfs.NetDev
+}
+
+// measureBusiestDevice returns what the device with the most packets has sent between two samples. A sum would count
+// a packet again at each tunnel, bond or VLAN below that device.
+func measureBusiestDevice(previous, current procfs.NetDev) (byteCount, packetCount uint64) {
+	for name, device := range current {
+		before := previous[name]
+		if device.TxPackets > before.TxPackets+packetCount {
+			byteCount, packetCount = device.TxBytes-before.TxBytes, device.TxPackets-before.TxPackets
+		}
+	}
+	return byteCount, packetCount
 }
 
 // addSample adds a process's usage since its previous sample, or since its start, to usages.
@@ -74,7 +87,10 @@ func (s *sampler) addMachineSample(intervals ...*Interval) {
 	previous, totals := s.machineTotals, &s.machineTotals
 	if process, err := procfs.Self(); err == nil {
 		if devices, err := process.NetDev(); err == nil {
-			totals.NetworkBytes, totals.NetworkPacketCount = devices.Total().TxBytes, devices.Total().TxPackets
+			byteCount, packetCount := measureBusiestDevice(s.devices, devices)
+			totals.NetworkBytes += byteCount
+			totals.NetworkPacketCount += packetCount
+			s.devices = devices
 		}
 	}
 	totals.DiskWriteBytes = max(totals.DiskWriteBytes, readDiskWriteBytes())
