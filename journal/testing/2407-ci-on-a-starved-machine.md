@@ -21,4 +21,16 @@ They are compiled first, and the steps with many clusters keep their files in me
 Unpinned, but beside the mutants, the fuzz targets and the independent check at 60% steal, three of the client's tests then exceeded their minute. So no other race test runs beside them.
 That run took 55 minutes, the last 14 beside that repetition, so the aim of 25 is missed. Most steps still run one after the other, and most cores are idle during the harness's tests.
 
-**Rejected.** Repeating failed tests would hide real races. Longer timeouts would loosen the tests that assert a bound.
+**The next run failed too, under the race detector.** Two of the client's tests exceeded their minute on an otherwise idle machine. I had taken that for starvation, but one of them needed 31 s alone, of which 22 in the kernel. A page fault costs about 20 µs on this machine, and the detector caused them in two ways. Single runs:
+
+| Cause | Change | Page faults | CPU time, s |
+|---|---|---|---|
+| For each allocation above 64 KiB it maps its own memory anew | `clear_shadow_mmap_threshold` in `GORACE` | 883,000 to 162,000 for that test | 24 to 11 |
+| A replica reserves 8 GiB for huge pages, and the detector touches its memory for all of that | No reservation under the detector | 7.8 to 0.5 million for a test with one cluster | 61 to 26 |
+
+The second was why the agent's clusters had not started on four cores, so every race test is pinned now. A timeout that only ends a hung test is five times as long under the detector (`racetest.Slowdown`); the run without it keeps every limit.
+Four of the agent's tests of lists, which scan in one goroutine and took 3 to 10 minutes, no longer run under it. At most 24 cores run clusters at once: with 8, 16 and 32 spinning, the host withheld 2, 14 and 46% of the machine.
+
+Compiling the mutants without optimization took 23 CPU seconds each instead of 36, but needs its own base build and slows the simulator. I did not keep it.
+
+**Rejected.** Repeating failed tests would hide real races. Longer timeouts without the detector would loosen the tests that assert a bound.
