@@ -50,3 +50,18 @@ callers use for lookups.
 - Only `encrypt` and `decrypt` change the status for a failed item. A batch of signatures spells `publickey`.
 - `associated_data` beside `batch_input` is ignored. Applying it would break existing ciphertexts, and ignoring it
   would mislead, so it is refused.
+
+## Throughput
+
+The target was twice Vault's with batches. The first version reached 3.1 to 4.6 times in each of three rounds on two
+shared cores, so nothing was tuned; `docs/guide/transit.md` has the rates. CPU time per encrypting call, in µs:
+
+| Items | Vault | Agent | All replicas and issuers |
+|---|---|---|---|
+| 1 | 1,310 to 1,620 | 130 to 180 | 170 to 200 |
+| 100 | 2,280 to 2,530 | 400 to 450 | 210 to 370 |
+| 1,000 | 11,080 to 11,470 | 2,390 to 2,640 | 740 to 1,030 |
+
+Most of the gain with small batches is Vault's cost per request. The cluster's share grows with the batch although a
+call has two reads at any size. A likely cause, not measured: fewer calls a second share each frame of reads and the
+replicas' idle work. A compilation ran beside the first round's single items, which are the lowest figures.
