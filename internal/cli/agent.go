@@ -50,6 +50,8 @@ To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load 
 	flags.StringArrayVar(&agentConfig.DatabaseMounts, "database-mount", nil, "serve PATH/static-creds/NAME, as `PATH=COMPANY/NAMESPACE[/PREFIX]` (default database=COMPANY/default); may be repeated")
 	flags.StringArrayVar(&agentConfig.TransitMounts, "transit-mount", nil,
 		"serve the transit engine with the keys in NAMESPACE-keys, as `PATH=COMPANY/NAMESPACE`; may be repeated")
+	flags.StringArrayVar(&agentConfig.PKIMounts, "pki-mount", nil,
+		"issue certificates with the CA and roles in NAMESPACE-keys, as `PATH=COMPANY/NAMESPACE`; may be repeated")
 	flags.StringVar(&agentConfig.EngineConfigPath, "engine-config", "",
 		"read the secrets engines' keys as the identity of the client configuration in `FILE`")
 	flags.BoolVar(&agentConfig.AllowsImportedCAS, "allow-imported-cas", false,

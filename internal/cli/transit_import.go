@@ -40,16 +40,16 @@ func (r *transitImportRecord) addResult(name string, result importexport.Transit
 	}
 }
 
-func (r *transitImportRecord) formatText() string {
+// formatImportRemarks returns the lines that precede the summary of an engine's import.
+func formatImportRemarks(notices, skipped []string) string {
 	var text strings.Builder
-	for _, line := range r.Notices {
+	for _, line := range notices {
 		fmt.Fprintf(&text, "Note: %s\n", line)
 	}
-	for _, line := range r.Skipped {
+	for _, line := range skipped {
 		fmt.Fprintf(&text, "Skipped %s\n", line)
 	}
-	return text.String() + fmt.Sprintf("Transit keys: %d saved, %d unchanged, %d skipped",
-		r.SavedCount, r.UnchangedCount, len(r.Skipped))
+	return text.String()
 }
 
 func newImportTransitCommand() *cobra.Command {
@@ -115,7 +115,9 @@ func importTransitKeys(call *invocation, importer *importexport.TransitImporter,
 	}
 	slices.Sort(record.Skipped)
 	slices.Sort(record.Notices)
-	if err := call.printResult(record, "%s", record.formatText()); err != nil || len(record.Skipped) == 0 {
+	err = call.printResult(record, "%sTransit keys: %d saved, %d unchanged, %d skipped",
+		formatImportRemarks(record.Notices, record.Skipped), record.SavedCount, record.UnchangedCount, len(record.Skipped))
+	if err != nil || len(record.Skipped) == 0 {
 		return err
 	}
 	return addHint(fmt.Errorf("%d keys were skipped", len(record.Skipped)), "To export a key, run "+

@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/cli/importexport"
 	"github.com/rivenmoor/heptad/internal/cli/vaultpolicy"
+	"github.com/rivenmoor/heptad/internal/crypto/leafca"
 	"github.com/rivenmoor/heptad/internal/crypto/transit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 )
@@ -25,6 +26,10 @@ type engineKind struct {
 // engineKinds maps Vault's type of a mount to its kind.
 var engineKinds = map[string]engineKind{
 	"transit": {listPath: "keys/", routes: listTransitRoutes()},
+	"pki": {listPath: "roles/", materialPrefix: leafca.RolePrefix, routes: []vaultpolicy.Route{
+		{Prefix: "issue/", Resource: "issue/", Capability: vaultpolicy.CapabilityUpdate},
+		{Prefix: "sign/", Resource: "sign/", Capability: vaultpolicy.CapabilityUpdate},
+	}},
 }
 
 func listTransitRoutes() []vaultpolicy.Route {

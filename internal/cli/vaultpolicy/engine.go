@@ -144,8 +144,8 @@ func (t *translation) reportUnservedRules(isUsed map[*pattern]bool) {
 			t.report(p, ApproximationCapability, "no grant allows %s: no route of the agent with an existing name needs it",
 				p.capabilities)
 		case lost != 0:
-			t.report(p, ApproximationCapability, "no grant allows %s: the agent creates no key at its first use, and "+
-				"deletes none", lost)
+			t.report(p, ApproximationCapability, "no grant allows %s: no route of the agent creates an absent key at its "+
+				"first use, or deletes one", lost)
 		}
 	}
 }

@@ -69,8 +69,8 @@ type Config struct {
 	Mounts []string
 	// KV1Mounts and DatabaseMounts are like Mounts, for paths of Vault's KV version 1 and database engines.
 	KV1Mounts, DatabaseMounts []string
-	// TransitMounts holds definitions of the form PATH=COMPANY/NAMESPACE, for paths of Vault's transit engine.
-	TransitMounts []string
+	// TransitMounts and PKIMounts hold definitions of the form PATH=COMPANY/NAMESPACE, for those engines of Vault.
+	TransitMounts, PKIMounts []string
 	// EngineConfigPath, if not empty, is the client configuration of the identity that reads the engines' material.
 	EngineConfigPath string
 	// PollInterval, unless zero, is after how long polling clients are told to read a secret again.
@@ -98,6 +98,8 @@ type Agent struct {
 	configuredMounts []mount
 	engine           engineIdentity
 	transit          transitKeys
+	// chainsByMount maps the path of a PKI mount to its *cachedChain.
+	chainsByMount sync.Map
 	// bytes is the budget that all workloads share.
 	bytes      *fairQueue
 	largeLists *fairQueue
@@ -239,8 +241,8 @@ func (c *Config) validate() error {
 		return errors.New("expected both a TLS certificate and its key, or neither")
 	case c.AllowsRemote && c.TLSCertificatePath == "":
 		return errors.New("--allow-remote needs --tls-cert and --tls-key, because tokens and secrets would cross the network")
-	case len(c.TransitMounts) > 0 && c.EngineConfigPath == "":
-		return errors.New("--transit-mount needs --engine-config, the identity that reads the keys")
+	case len(c.TransitMounts)+len(c.PKIMounts) > 0 && c.EngineConfigPath == "":
+		return errors.New("--transit-mount and --pki-mount need --engine-config, the identity that reads the keys")
 	case c.PollInterval != 0 && c.PollInterval < time.Second:
 		return fmt.Errorf("poll_interval=%s, expected 0 or at least 1s", c.PollInterval)
 	case c.Timeout < 0 || c.SettleTimeout < 0:

@@ -98,6 +98,7 @@ func TestAgent(t *testing.T) {
 	t.Run("ConditionalWrites", f.testConditionalWrites)
 	// These saturate a small machine, which would expire the short certificates above.
 	t.Run("Transit", f.testTransit)
+	t.Run("Certificates", f.testCertificates)
 	t.Run("ConcurrentPatches", f.testConcurrentPatches)
 	t.Run("JWTLoginLimit", f.testJWTLoginLimit)
 	t.Run("RefusedSubscriptions", f.testRefusedSubscriptions)

@@ -88,7 +88,7 @@ func (p *parameters) takeStrings(name string) (values []string) {
 func (c *call) listCapabilities(path string) (capabilities []string, err error) {
 	m, mountErr := c.findMount(path, http.StatusNotFound, "")
 	section, rest := m.splitPath(path)
-	if engineRoutes[m.engine][section] != nil || m.engine == engineTransit {
+	if engineRoutes[m.engine][section] != nil || !m.servesValues() {
 		return c.listEngineCapabilities(m, section, rest)
 	}
 	if hasRoute := mountErr == nil && (m.engine != engineDatabase || section == staticCredentialsSection); !hasRoute {

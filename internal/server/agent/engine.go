@@ -22,6 +22,7 @@ var errNoMaterial = newStatusError(http.StatusNotFound, "")
 // identity.
 var engineRoutes = map[engine]map[string]methodTable{
 	engineTransit: transitRoutes,
+	enginePKI:     pkiRoutes,
 
 	engineDatabase: {},
 }

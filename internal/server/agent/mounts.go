@@ -25,7 +25,11 @@ const (
 	engineKV1
 	engineDatabase
 	engineTransit
+	enginePKI
 )
+
+// servesValues is false for an engine that has only the routes of engineRoutes.
+func (m mount) servesValues() bool { return m.engine != engineTransit && m.engine != enginePKI }
 
 func isWithinPath(name, parent string) bool {
 	rest, hasPrefix := strings.CutPrefix(name, parent)
@@ -46,7 +50,7 @@ func (m mount) splitPath(vaultPath string) (section, name string) {
 func parseMounts(agentConfig *Config, companies []string) (mounts []mount, err error) {
 	for mountEngine, definitions := range [][]string{
 		engineKV2: agentConfig.Mounts, engineKV1: agentConfig.KV1Mounts, engineDatabase: agentConfig.DatabaseMounts,
-		engineTransit: agentConfig.TransitMounts,
+		engineTransit: agentConfig.TransitMounts, enginePKI: agentConfig.PKIMounts,
 	} {
 		if mounts, err = appendMounts(mounts, engine(mountEngine), definitions, companies); err != nil {
 			return nil, err
@@ -71,7 +75,7 @@ func appendMounts(mounts []mount, mountEngine engine, definitions, companies []s
 			err = fmt.Errorf("the path %s overlaps an earlier mount", m.path)
 		case !slices.Contains(companies, company):
 			err = fmt.Errorf("company %q is not among the members %v", company, companies)
-		case mountEngine == engineTransit && !m.hasMaterialNamespace():
+		case !m.servesValues() && !m.hasMaterialNamespace():
 			err = fmt.Errorf("expected PATH=COMPANY/NAMESPACE, such as transit=%s/transit", company)
 		case hasNamespace:
 			_, err = operation.ParsePrefix(m.target + "/")

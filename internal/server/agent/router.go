@@ -122,6 +122,9 @@ func (c *call) dispatchRequest() error {
 		return errNotFound
 	}
 	route, maxBodyBytes := publicRoutes[path], maxAnonymousBodyBytes
+	if route == nil {
+		route = c.findChainRoute(path)
+	}
 	roleRoute, isRolePath := c.findAppRoleRoute(path)
 	readsRole := roleRoute != nil && request.Method == http.MethodGet // A role can have the name login.
 	if route == nil && !readsRole && isLoginPath(path) {
@@ -234,6 +237,9 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 	}
 	if c.mount.engine == engineTransit {
 		return nil, newTransitRouteError(section)
+	}
+	if c.mount.engine == enginePKI {
+		return nil, newPKIRouteError(section)
 	}
 	isValueSection := slices.Contains([]string{"data", "subkeys", staticCredentialsSection, kv1Section}, section)
 	c.readsValue = isValueSection && (method == http.MethodGet || method == http.MethodPatch)

@@ -34,6 +34,8 @@ func describeMount(m mount) map[string]any {
 		engineType, options = "database", nil
 	case engineTransit:
 		engineType, options = "transit", nil
+	case enginePKI:
+		engineType, options = "pki", nil
 	case engineKV2:
 	}
 	return map[string]any{

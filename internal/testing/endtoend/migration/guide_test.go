@@ -91,7 +91,7 @@ func TestGuide(t *testing.T) {
 	vault, ci, kubernetes := startVault(t), jwtlogintest.NewProvider(t), jwtlogintest.NewProvider(t)
 	apiServer := jwtlogintest.NewAPIServer(t)
 	provisionCompany(vault, ci, apiServer)
-	clients, transit := provisionAppRoleClients(vault), provisionTransit(vault)
+	clients, transit, pki := provisionAppRoleClients(vault), provisionTransit(vault), provisionPKI(vault)
 	vault.writePolicy("migration", listCodeBlocks(t, "vault-translation.md", "hcl")[0])
 	m := newMigration(t, vault, endtoend.StartCluster(t, endtoend.Options{}))
 	agentAddress := porttest.ReserveAddress(t)
@@ -122,6 +122,7 @@ func TestGuide(t *testing.T) {
 		return err
 	})
 	t.Run("Transit", func(t *testing.T) { transit.checkWithVault(t, *m, vault, server) })
+	t.Run("Certificates", func(t *testing.T) { pki.checkWithVault(t, *m, vault, server) })
 	m.requireStatus(4, finalScript)
 	t.Run("Adoption", func(t *testing.T) { clients.checkAdoption(t, *m, vault, server) })
 	m.requireStatus(0, finalScript)
@@ -129,12 +130,13 @@ func TestGuide(t *testing.T) {
 	t.Run("AppRoles", func(t *testing.T) { clients.checkWithoutVault(t, server) })
 	t.Run("Policies", func(t *testing.T) { checkBilling(t, clients.billing.logIn(t, server)) })
 	t.Run("TransitWithoutVault", func(t *testing.T) { transit.checkWithoutVault(t, server) })
+	t.Run("CertificatesWithoutVault", func(t *testing.T) { pki.checkWithoutVault(t, server) })
 	t.Run("Logins", func(t *testing.T) { checkLogins(t, server, ci, kubernetes, apiServer) })
 }
 
 // checkDifferences changes each system in turn, and undoes that.
 func checkDifferences(t *testing.T, m migration, vault *vaultServer) {
-	const verify = "heptad access verify-vault" + mountFlags + " --mount transit=org1/transit"
+	const verify = "heptad access verify-vault" + mountFlags + " --mount transit=org1/transit --mount pki=org1/pki"
 	m.t = t
 	for _, test := range []struct{ scope, grantee, expected string }{
 		{"org1/secret/billing/", "org1/vault/approle/billing",
