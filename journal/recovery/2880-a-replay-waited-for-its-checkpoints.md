@@ -53,7 +53,10 @@ So I left out one change at a time, over 2 GiB and while the disk was less busy:
 
 A steady load leaves less than 70% live, so the peak disk use stays. For the same reason, a store that has been overwritten for long does not gain from that change.
 
-An execution job also takes 2 MiB instead of 256 KiB, because its lane is idle until the node's goroutine starts the next. That gain was not timed.
+An execution job also takes 2 MiB instead of 256 KiB, because its lane is idle until the node's goroutine starts the next. That gain was not timed by itself.
+
+**On real processes,** four replicas and the generator shared four cores on loopback, with 40,000 keys of 16 KiB and 600 writes a second. One replica was killed for 30 s, so it missed about 300 MB.
+From listening until it was synchronized (C4), it took 4.4, 6.7 and 5.9 s with urgency switched off, and 3.3, 4.2 and 5.7 s with it, in alternating runs. The cores were the limit there, and the state is too small for the sweep to matter.
 
 ## The limit
 
