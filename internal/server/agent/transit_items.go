@@ -15,6 +15,10 @@ import (
 // maxBatchItemCount is also Vault's default limit for an array.
 const maxBatchItemCount = 10_000
 
+// maxEncryptedItemBytes bounds the base64 of an encryption's inputs. It is below maxAuthenticatedBodyBytes, so that a
+// request can carry the ciphertext, which is longer than its plaintext.
+const maxEncryptedItemBytes = 6 << 20
+
 // itemField is a parameter that each item of a batch has for itself.
 type itemField int
 
@@ -101,9 +105,11 @@ func (item *transitItem) parseMembers(decoder *jsontext.Decoder, fields []itemFi
 			break
 		}
 		index := slices.IndexFunc(fields, func(field itemField) bool { return itemFieldNames[field] == string(name) })
-		if index >= 0 {
+		switch {
+		case value.Kind() == 'n': // The field stays absent, so a null plaintext is not encrypted as an empty one.
+		case index >= 0:
 			buffer, err = item.setField(fields[index], value, buffer)
-		} else if value.Kind() != 'n' && string(value) != `""` {
+		case string(value) != `""`:
 			err = fmt.Errorf("the parameter %.80q is not supported", string(name))
 		}
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/go-json-experiment/json"
@@ -29,6 +30,7 @@ func FuzzParseBatch(f *testing.F) {
 		require.NoError(t, json.Unmarshal(batch, &expected))
 		require.Len(t, items, len(expected))
 		for index, members := range expected {
+			maps.DeleteFunc(members, func(_ string, value jsontext.Value) bool { return value.Kind() == 'n' })
 			p := parameters{fields: members}
 			item, err := p.takeItem(encryptOperation.fields)
 			require.NoError(t, err)

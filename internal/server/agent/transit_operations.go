@@ -6,6 +6,7 @@ import (
 	"crypto/rsa"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -26,6 +27,8 @@ type transitCall struct {
 	// hashName is the algorithm in the path, or empty.
 	hashName string
 	options  transit.SignatureOptions
+	// signatureHashErr is the error of each item that makes or verifies a signature, or nil.
+	signatureHashErr error
 	// dataKeyBytes and returnsDataKey describe the result of datakey.
 	dataKeyBytes   int
 	returnsDataKey bool
@@ -73,7 +76,7 @@ var (
 		takeSignatureParameters, verifyItem, http.StatusOK,
 	}
 	hmacOperation = transitOperation{
-		[]itemField{fieldInput, fieldKeyVersion, fieldReference}, takeHashParameters, computeItemHMAC, http.StatusOK,
+		[]itemField{fieldInput, fieldKeyVersion, fieldReference}, takeHMACParameters, computeItemHMAC, http.StatusOK,
 	}
 )
 
@@ -193,20 +196,32 @@ func takeDataKeyParameters(t *transitCall) {
 	t.dataKeyBytes = bitCount / 8
 }
 
-// takeHashParameters lets the algorithm in the path take precedence, since a grant can name it.
-func takeHashParameters(t *transitCall) {
+// takeHashParameters selects the hash of the path, which a grant can name, or else that of the parameter name, or else
+// that of otherName. If otherName changes the result, it returns an error: Vault ignores that parameter except when it
+// verifies an HMAC, so the same request would have another result there.
+func (t *transitCall) takeHashParameters(name, otherName string) error {
 	p := &t.parameters
-	name := cmp.Or(t.hashName, convertToText(p.takeRawValue("hash_algorithm")),
-		convertToText(p.takeRawValue("algorithm")), transit.DefaultHashName)
+	preferred := cmp.Or(t.hashName, convertToText(p.takeRawValue(name)))
+	selected := cmp.Or(preferred, convertToText(p.takeRawValue(otherName)), transit.DefaultHashName)
 	var err error
-	if t.options.Hash, err = transit.ParseHash(name); err != nil && p.err == nil {
-		p.err = newBadRequestError("%v", err)
+	if t.options.Hash, err = transit.ParseHash(selected); err != nil {
+		p.err = cmp.Or[error](p.err, newBadRequestError("%v", err))
 	}
+	if preferred == "" && selected != transit.DefaultHashName {
+		return newBadRequestError("Vault ignores %s in this call: pass %s=%.40s instead, or omit both for Vault's %s",
+			otherName, name, selected, transit.DefaultHashName)
+	}
+	return nil
+}
+
+func takeHMACParameters(t *transitCall) {
+	err := t.takeHashParameters("algorithm", "hash_algorithm")
+	t.parameters.err = cmp.Or(t.parameters.err, err)
 }
 
 func takeSignatureParameters(t *transitCall) {
 	p, options := &t.parameters, &t.options
-	takeHashParameters(t)
+	t.signatureHashErr = t.takeHashParameters("hash_algorithm", "algorithm")
 	options.IsPrehashed = getOrZero(p.takeBoolean("prehashed"))
 	options.IsJWS = p.takeChoice("marshaling_algorithm", "asn1", "jws") == "jws"
 	options.IsPKCS1v15 = p.takeChoice("signature_algorithm", "pss", "pkcs1v15") == "pkcs1v15"
@@ -259,6 +274,11 @@ func (t *transitCall) decryptCiphertext(item *transitItem) ([]byte, error) {
 }
 
 func encryptItem(t *transitCall, item *transitItem, body []byte) ([]byte, error) {
+	byteCount := len(item[fieldPlaintext]) + len(item[fieldContext]) + len(item[fieldAssociatedData])
+	if byteCount > maxEncryptedItemBytes {
+		return nil, fmt.Errorf("plaintext, context and associated_data have %d bytes of base64, expected at most %d",
+			byteCount, maxEncryptedItemBytes)
+	}
 	plaintext, err := item.decodeRequiredField(fieldPlaintext)
 	if err != nil {
 		return nil, err
@@ -303,7 +323,7 @@ func (t *transitCall) decodeSignedInput(item *transitItem) (input []byte, _ tran
 func signItem(t *transitCall, item *transitItem, body []byte) ([]byte, error) {
 	input, options, inputErr := t.decodeSignedInput(item)
 	version, err := item.parseKeyVersion(t.keyVersion)
-	if err := cmp.Or(inputErr, err); err != nil {
+	if err := cmp.Or(t.signatureHashErr, inputErr, err); err != nil {
 		return nil, err
 	}
 	if body, version, err = t.key.AppendSignature(append(body, `"signature":"`...), input, version, options); err != nil {
@@ -330,6 +350,8 @@ func verifyItem(t *transitCall, item *transitItem, body []byte) ([]byte, error) 
 		err = errors.New("expected exactly one of signature and hmac")
 	case len(tag) > 0:
 		isValid, err = t.key.VerifyHMAC(input, tag, options.Hash)
+	case t.signatureHashErr != nil:
+		err = t.signatureHashErr
 	default:
 		isValid, err = t.key.VerifySignature(input, signature, options)
 	}

@@ -36,6 +36,7 @@ func (f *fixture) testTransit(t *testing.T) {
 	t.Run("Grants", func(t *testing.T) { f.checkTransitGrants(t, operator) })
 	t.Run("Batches", func(t *testing.T) { checkTransitBatches(t, operator) })
 	t.Run("InvalidCalls", func(t *testing.T) { checkInvalidTransitCalls(t, operator) })
+	t.Run("HashParameters", func(t *testing.T) { checkTransitHashParameters(t, operator) })
 	t.Run("Versions", func(t *testing.T) { f.checkTransitVersions(t, operator, agenttest.StartAgent(t, secondConfig)) })
 	t.Run("AutomaticRotation", func(t *testing.T) { f.checkAutomaticRotation(t, operator) })
 }
@@ -101,11 +102,32 @@ func checkInvalidTransitCalls(t *testing.T, operator agenttest.Caller) {
 		{"keys/new", `{"exportable":true}`, "exportable"}, {"keys/new", `{"type":"ml-dsa"}`, "ml-dsa"},
 		{"keys/orders/config", `{"min_decryption_version":2}`, "min_decryption_version=2"},
 		{"keys/orders/trim", "", "keys/orders/trim"}, {"random", "", "random"},
+		{"encrypt/orders", `{"batch_input":[{"plaintext":null}]}`, "missing plaintext"},
+		// The body is within its limit, and the ciphertext would not be.
+		{"encrypt/orders", `{"plaintext":"` + strings.Repeat("A", 6208<<10-20) + `"}`, "expected at most 6291456"},
 	} {
 		response := string(operator.Require(t, 400, "POST", "transit/"+test.path, test.body).Body)
 		require.Contains(t, response, test.expected)
 		require.NotContains(t, response, "secret!")
 	}
+}
+
+// checkTransitHashParameters requires a 400 for each hash parameter that Vault ignores, unless it changes no result.
+func checkTransitHashParameters(t *testing.T, operator agenttest.Caller) {
+	operator.Require(t, 200, "POST", "transit/keys/signer", `{"type":"ecdsa-p256"}`)
+	send := func(status int, operation, members string) agenttest.Response {
+		t.Helper()
+		return operator.Require(t, status, "POST", "transit/"+operation+"/signer", `{"input":"YQ==",`+members+`}`)
+	}
+	const algorithm, hashAlgorithm = `"algorithm":"sha2-512"`, `"hash_algorithm":"sha2-512"`
+	tag := `,"hmac":` + send(200, "hmac", algorithm+","+hashAlgorithm).GetJSON(t, "data.hmac")
+	signature := `,"signature":` + send(200, "sign", algorithm+","+hashAlgorithm).GetJSON(t, "data.signature")
+	for _, members := range []string{algorithm + tag, hashAlgorithm + tag, hashAlgorithm + signature} {
+		require.Equal(t, "true", send(200, "verify", members).GetJSON(t, "data.valid"), members)
+	}
+	require.Contains(t, string(send(400, "hmac", hashAlgorithm).Body), "Vault ignores hash_algorithm")
+	require.Contains(t, string(send(400, "sign", algorithm).Body), "Vault ignores algorithm")
+	require.Contains(t, string(send(400, "verify", algorithm+signature).Body), "Vault ignores algorithm")
 }
 
 // checkTransitVersions rotates one key at two agents, more often than the store keeps versions of a value.
