@@ -120,7 +120,7 @@ func importTransitKeys(call *invocation, importer *importexport.TransitImporter,
 	if err != nil || len(record.Skipped) == 0 {
 		return err
 	}
-	return addHint(fmt.Errorf("%d keys were skipped", len(record.Skipped)), "To export a key, run "+
+	return addHint(fmt.Errorf("%d keys were skipped", len(record.Skipped)), "If a key is not exportable, run "+
 		"`vault write %s/keys/NAME/config exportable=true`, which Vault cannot undo. Then repeat the import.",
 		importer.Mount)
 }

@@ -24,6 +24,9 @@ const (
 	minAutoRotateSeconds = 3600
 	maxVersion           = 1 << 30
 	maxNameBytes         = 200
+	// importedRotationDelaySeconds postpones the scheduled rotation of an imported version. A Vault that still runs
+	// rotates it on time, and a second rotation here would give the next version two different materials.
+	importedRotationDelaySeconds = 30 * 24 * 3600
 )
 
 var namePattern = regexp.MustCompile(`^\w([\w.-]*\w)?$`)
@@ -65,6 +68,8 @@ type version struct {
 	CreationTime time.Time `json:"creation_time"`
 	// SampleCount estimates the encryptions with random nonces. See DrawSamples.
 	SampleCount int `json:"sample_count,omitzero"`
+	// IsImported is true for a version that Vault has generated.
+	IsImported bool `json:"imported,omitzero"`
 
 	primitives primitiveCache
 }
@@ -214,10 +219,15 @@ func (k *Key) Rotate(now time.Time) error {
 	return nil
 }
 
-// IsRotationDue reports whether the latest version has reached the age of AutoRotateSeconds.
+// IsRotationDue reports whether the latest version has reached the age of AutoRotateSeconds, plus
+// importedRotationDelaySeconds if it is imported.
 func (k *Key) IsRotationDue(now time.Time) bool {
-	period := k.record.AutoRotateSeconds
-	return period > 0 && now.Unix()-k.GetCreationTime(k.GetLatestVersion()).Unix() >= period
+	latest, period := k.getVersion(k.GetLatestVersion()), k.record.AutoRotateSeconds
+	ageSeconds := now.Unix() - latest.CreationTime.Unix()
+	if latest.IsImported {
+		ageSeconds -= importedRotationDelaySeconds
+	}
+	return period > 0 && ageSeconds >= period
 }
 
 // Trim removes the versions below firstVersion, which must not decrypt any more.

@@ -150,6 +150,24 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
+// Vault rotates a key when its period ends. An agent's rotation at that time would give the next version two materials.
+func TestImportedVersionLeavesItsScheduledRotationToVault(t *testing.T) {
+	const creationSeconds, period, delay = 1799605726, time.Hour, 30 * 24 * time.Hour
+	var description transit.VaultDescription
+	require.NoError(t, json.Unmarshal(fmt.Appendf(nil, `{"type":"aes256-gcm96","exportable":true,"latest_version":1,`+
+		`"min_decryption_version":1,"auto_rotate_period":3600,"keys":{"1":%d}}`, creationSeconds), &description))
+	materials := map[int]string{1: "OMXPUbk+or6vMpc76l/rrQhGyh5dnzojRIvETMgGN44="}
+	imported, err := description.ConvertExport(materials, materials, time.Now())
+	require.NoError(t, err)
+	key, dueTime := copyKey(t, imported), time.Unix(creationSeconds, 0).Add(period+delay)
+	require.False(t, key.IsRotationDue(dueTime.Add(-time.Second)))
+	require.True(t, key.IsRotationDue(dueTime))
+
+	require.NoError(t, key.Rotate(dueTime))
+	require.False(t, key.IsRotationDue(dueTime.Add(period-time.Second)))
+	require.True(t, key.IsRotationDue(dueTime.Add(period)))
+}
+
 func FuzzConvertExport(f *testing.F) {
 	f.Add([]byte(`{"type":"aes256-gcm96","exportable":true,"latest_version":2,"min_decryption_version":2,`+
 		`"keys":{"2":1799605726}}`), "OMXPUbk+or6vMpc76l/rrQhGyh5dnzojRIvETMgGN44=")

@@ -66,7 +66,7 @@ func (d *VaultDescription) ConvertExport(materials, hmacKeys map[int]string, now
 		number := d.MinDecryptionVersion + offset
 		key.record.Versions = append(key.record.Versions, &version{
 			Material: decodeMaterial(materials[number]), HMACKey: decodeMaterial(hmacKeys[number]),
-			CreationTime: parseCreationTime(d.Versions[number], now).UTC(),
+			CreationTime: parseCreationTime(d.Versions[number], now).UTC(), IsImported: true,
 		})
 	}
 	if err := key.check(); err != nil {
