@@ -8,7 +8,8 @@ An overload made copies fail, and the host avoided its own company's standby for
 So the penalty stays, but a tenth of it suffices if the original failed too and the current gateway serves the host again. The fleet's test of a killed gateway has its original assertions again.
 
 At first this also released standbys while bulk reads were queued, which doubled the dials of a long overload. And the return is a second dial: when all gateways were late for 1 s, 20 hosts dialed 38 times instead of 19.
-A random delay of up to 300 ms before a host's first replacement brought that below 10.
+A random delay of up to 300 ms before a host's first replacement brought that below 10, but a host whose whole company is silent then took 2.04 s to recover, against a bound of 2 s.
+The first copy now gets a fixed 550 ms. That covers the tested delay of 500 ms, and no longer one: above it, every host still dials.
 
 ## A hung primary with its embedded gateway
 
@@ -37,3 +38,4 @@ Twenty hosts put four values of 15 KB each, and all gateways share 4 Mbit/s. Sev
 
 Neither works alone. A host closed a standby 1 s after its copy, and so discarded the answer to a write that had used the link. Without the bound, no timeout is long enough.
 The last row is one more special case, and still misses 25 s, so known issue 120 remains with that bound. Larger writes keep their queue of 4 MiB, because their timeout covers it and a refusal costs another upload.
+They also keep their timeout: with the longer one, 100 KiB did not cross a host's link of 8 KiB/s within 100 s. Without it, that takes 99 s and eight uploads, which I did not trace.

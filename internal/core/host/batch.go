@@ -24,9 +24,8 @@ const (
 	// timePerByte is the minimum rate, 128 KiB per second.
 	timePerByte = time.Second >> 17
 	// Once a write's copy has failed too, all gateways may share a slow link, which further copies would only fill. The
-	// lane's writes then get slowLinkFactor times that time, up to maxSlowTransferTime.
-	slowLinkFactor      = 16
-	maxSlowTransferTime = 8 * time.Second
+	// lane's writes of up to exchange.MaxSmallContentBytes then get slowLinkFactor times that time.
+	slowLinkFactor = 16
 	// A batch is given up after minBatchLifetime, or twice that for writes, plus twice the lane's last duration up to
 	// maxExtraLifetime. That keeps answers from adding up over a long time (K6).
 	minBatchLifetime = time.Second
@@ -128,8 +127,8 @@ func (h *Host) startTimers(b *batch) {
 		byteCount = max(byteCount, b.original.connection.outbox.Sink.GetQueuedBytes())
 	}
 	transferTime := time.Duration(byteCount) * timePerByte
-	if b.lane.hasSlowLink {
-		transferTime = max(transferTime, min(slowLinkFactor*transferTime, maxSlowTransferTime))
+	if b.lane.hasSlowLink && byteCount <= exchange.MaxSmallContentBytes {
+		transferTime *= slowLinkFactor
 	}
 	b.timeout += transferTime
 	b.state, b.startTime = batchSent, h.now

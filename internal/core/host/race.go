@@ -13,9 +13,9 @@ const (
 	winMargin = 20 * time.Millisecond
 	// A copy of reads has failed after minCopyFailureDelay, unless its timeout or its lane is slower.
 	minCopyFailureDelay = 400 * time.Millisecond
-	// Before a host's first rotation, up to maxCopyFailureJitter is added, so that a brief delay of all gateways makes
-	// only a part of a fleet dial.
-	maxCopyFailureJitter = 300 * time.Millisecond
+	// It gets firstCopyFailureDelay before a host's first rotation, so that a delay of all gateways by half a second does
+	// not make a fleet dial.
+	firstCopyFailureDelay = 550 * time.Millisecond
 	// One in sampleInterval batches of gets goes through both gateways. requiredLeadCount consecutive leads move the host.
 	sampleInterval    = 64
 	requiredLeadCount = 3
@@ -44,7 +44,6 @@ type race struct {
 	// decisionTime, unless it is zero, is when the copy decided its first operation, which is that at slot.
 	decisionTime time.Time
 	slot         int
-	jitter       time.Duration
 	// resendCount counts the repetitions of the copy.
 	resendCount int
 	// originalDuration is how long the original has taken for its first decision.
@@ -98,16 +97,16 @@ func (h *Host) sendSampleIfDue(b *batch) {
 func (h *Host) sendCopy(b *batch, isSample bool) {
 	h.counters.CopyCount++
 	b.race = race{isUndecided: true, isSample: isSample}
-	if h.gateways.rotationDelay == 0 && !isSample {
-		b.race.jitter = h.drawDelay(maxCopyFailureJitter)
-	}
 	b.lane.copied = b
 	h.sendRequest(b, &b.spare, h.gateways.standby)
 	h.scheduleDeadline(h.getCopyFailureTime(b))
 }
 
 func (h *Host) getCopyFailureTime(b *batch) time.Time {
-	delay := max(minCopyFailureDelay+b.race.jitter, b.timeout, min(2*b.lane.duration, minBatchLifetime/2))
+	delay := max(minCopyFailureDelay, b.timeout, min(2*b.lane.duration, minBatchLifetime/2))
+	if h.gateways.rotationDelay == 0 {
+		delay = max(delay, firstCopyFailureDelay)
+	}
 	if b.attempt != nil { // A view change must not make every host dial.
 		delay = max(delay, minBatchLifetime)
 	}
