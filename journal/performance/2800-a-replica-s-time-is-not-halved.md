@@ -3,7 +3,7 @@
 ## Problem
 
 At full size a replica used 4.0 cores for 100,000 to 150,000 reads and 3,000 writes a second ([2406](2406-faults-at-full-size.md)). The aim was 2.0.
-**A row now takes about 10.3 µs instead of 12.8 on a busy machine. Rows were 40% of the profile, so I estimate 3.6 to 3.8 cores, which misses the aim.** No full-size run has measured that.
+**A row now takes 9.9 µs instead of 12.7 on a busy machine. Rows were 40% of the profile, so I estimate 3.6 to 3.8 cores, which misses the aim.** No full-size run has measured that.
 
 ## What the profiles of that run show
 
@@ -47,10 +47,18 @@ Each row compares builds of one run, in µs per row.
 |---|---|---|---|
 | The state is prefetched (for the harness only) | 11.4, 12.0, 11.9; 12.4, 12.6, 12.1, 12.0 | 10.2, 10.5, 10.3; 10.7, 11.1, 10.8, 10.7 | 12% |
 | A value above 2 KiB has a stored digest | 10.2, 10.5, 10.3; 10.7, 11.1, 10.8, 10.7 | 9.7, 10.5, 10.6; 10.9, 11.6, 11.3, 11.2 | None measured. Its functions fell from 7% to 4% of a row's profile |
-| A prefetch instruction replaces loads and their queue | 9.7, 10.5, 10.6; 10.9, 11.6, 11.3, 11.2 | 9.9, 9.9, 10.1; 11.0, 11.2, 11.0, 10.8 | 2 to 3%, within the noise |
+| A prefetch instruction replaces loads and their queue (removed again) | 9.7, 10.5, 10.6; 10.9, 11.6, 11.3, 11.2 | 9.9, 9.9, 10.1; 11.0, 11.2, 11.0, 10.8 | 2 to 3%, within the noise |
 | Updates are prefetched; a row reads neither bindings nor its account | 11.0, 11.9, 10.9, 11.6 | 9.9, 10.4, 9.6, 9.9 | 12%; 8% in an earlier run together with the next row |
 | A claim takes two blocks of SHA-256; short parts are joined; pending writes are found by hash | 9.9, 10.4, 9.6, 9.9 | 9.8, 10.9, 10.2, 10.4 | None measured. Alone, a claim's digest fell from 310 to 230 ns at best, and a request's from 300 to 220 |
-| **All** | 12.1, 13.2, 12.9, 13.2 | 9.8, 10.9, 10.2, 10.4 | **19%** |
+
+The last two rows were measured with the prefetch instruction. **That was a mistake of mine:** it needs assembly, and the system is written in Go alone ([195](../reviews/0195-review-of-execution-and-storage.md)). I removed it, and measured again in three runs of three, with the state on a tmpfs:
+
+| Build | Mean, µs per row | Range |
+|---|---|---|
+| Before, as in the harness | 12.7 | 12.0 to 13.1 |
+| With the first two changes | 10.8 | 10.2 to 11.2 |
+| All, with the instruction | 10.2 | 9.6 to 10.8 |
+| **All, with loads, which is kept** | **9.9** | 9.3 to 10.4 |
 
 The stored digest stays because the benchmark understates it: its page cache has every value, while at full size such values took 1.9% of the profile in reads, and part of the misses.
 The first attempt put the digest into the key's summary. A test showed that such a key's record is so short that the index holds it inline, without a summary. So the blob's summary has it, with the record's last change, which the reader compares.
