@@ -1,4 +1,4 @@
-# A test of transit
+# A test of transit and certificates
 
 A model tester ran `heptad dev` with four replicas, two agents and Vault 2.0.1, and used curl, hvac and Python's
 `requests`. It sent 316 pairs of equal requests to both systems, over 17 keys of 9 types, and gave each output to both.
@@ -48,10 +48,23 @@ Single runs, with all processes on two shared cores. The agent's peak memory ros
 | 3,000 RSA-2048 signatures | 5.7 s |
 | Refuse 1.5 million items; 2 million nested arrays | 91 ms; 9 ms |
 
+## Certificates
+
+Both systems got 2,198 equal requests over 14 imported roles. No certificate had a name outside its role's domains, or a
+CSR's organization or CA flag. Other roles and routes were refused, a removed grant applied to the next call, and a
+certificate verified under Vault's root. Apart from the documented limits, these differences remain:
+
+- With `enforce_hostnames=false` or `cn_validations=disabled`, the agent accepts a common name with an empty label,
+  such as `a..corp.example`, and makes no alternative name of it. Vault refuses it.
+- The agent classifies a CSR's alternative name by its `@`, and Vault by its type.
+- A repeated import that skips a role leaves the earlier copy in use, even if Vault's role is now narrower. The guide
+  now says so.
+
 ## Leads that were not followed
 
 - A batch runs on one core within `--timeout`, so a full batch of RSA signatures should get 503 after all that work.
 - `kv rollback PREFIX --at` does not know transit keys. Afterwards, a rotation would use a version's number again.
+- Name constraints of a CA, an expiring CA, and the translation of PKI policies.
 - A restore, killed replicas, the new request path, and the limit of nonces at its real size.
 - `verify-vault` reports no difference when Vault has a later version of a key; only the import compares versions.
 - A repeated import replaces settings that were changed at an agent, such as a raised `min_decryption_version`.
