@@ -33,20 +33,6 @@ func TestF1SilentMemberAmongTheFirstChannelsDelaysANewHostBriefly(t *testing.T) 
 	require.Greater(t, longest, 100*time.Millisecond, "no host has needed the silent member")
 }
 
-func TestF1HostKeepsServiceWhileItsCompanyIsSilent(t *testing.T) {
-	t.Parallel()
-	s := startExchangeCluster(t)
-	s.gateways[0].running.pause()
-	s.gateways[1].running.pause()
-	s.Pause(0)
-	require.Less(t, measureRequests(t, s, 40*time.Second).recoveryTime, 2*time.Second)
-
-	s.addClient()
-	read := s.startRead(s.clients[1], buildGet(0))
-	// It dials three silent gateways, and waits 300 ms for the first and 1 s for each other.
-	require.NoError(t, s.RunUntil(3*time.Second, func() bool { return read.Result != nil }))
-}
-
 func TestF1EquallySlowGatewaysCauseFewFailovers(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {

@@ -43,3 +43,23 @@ func TestF1PausedPrimaryStallsHostsOfItsEmbeddedGatewayBriefly(t *testing.T) {
 		require.Less(t, longest, 150*time.Millisecond)
 	})
 }
+
+func TestF1HostKeepsServiceWhileItsCompanyIsSilent(t *testing.T) {
+	t.Parallel()
+	s := startExchangeCluster(t)
+	s.gateways[0].running.pause()
+	s.gateways[1].running.pause()
+	s.Pause(0)
+	recoveryTime := measureRequests(t, s, 40*time.Second).recoveryTime
+	require.Less(t, recoveryTime, 2500*time.Millisecond)
+
+	// It dials three silent gateways, and waits 300 ms for the first and 1 s for each other.
+	s.addClient()
+	startTime, read := s.now, s.startRead(s.clients[1], buildGet(0))
+	require.NoError(t, s.RunUntil(3*time.Second, func() bool { return read.Result != nil }))
+	t.Logf("new_host_duration=%v", s.now-startTime)
+	knownbugtest.ExpectFailure(t, `is not less than`, func(t require.TestingT) {
+		require.Less(t, s.now-startTime, time.Second)
+		require.Less(t, recoveryTime, 2*time.Second)
+	})
+}

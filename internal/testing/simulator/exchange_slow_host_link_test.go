@@ -50,7 +50,7 @@ func TestF1LargeWriteCrossesVerySlowHostLinkInFewCopies(t *testing.T) {
 	runOnSlowHostLinks(t, valueBytes, []int{8, 16, 32, 64}, func(t *testing.T, s *Simulation, sender *client) {
 		write := s.Put(0)
 		require.NoError(t, s.RunUntil(100*time.Second, func() bool { return write.IsDone }))
-		require.Less(t, sender.uplink.sentBytes, 9*valueBytes, "eight copies at 8 KiB/s, and two at a higher rate")
+		require.Less(t, sender.uplink.sentBytes, 8*valueBytes)
 	})
 }
 

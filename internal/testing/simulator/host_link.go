@@ -55,7 +55,7 @@ func (l *hostLink) sendNextFragment() {
 	transfer := l.transfers[max(0, index)]
 	sender, byteCount := transfer.sender, min(transfer.remainingBytes, hostFragmentBytes)
 	getRank := func(other *hostTransfer) int {
-		if other.sender == sender {
+		if other.sender == sender && transfer.isBulk() {
 			return 1
 		}
 		return 0
