@@ -66,3 +66,19 @@ func TestF1LargestValueCrossesSlowHostLinkBeforeItsDeadline(t *testing.T) {
 		require.Empty(t, s.GetNotices(node.NoticeViewEntered))
 	})
 }
+
+// No copy through a standby keeps the batch open.
+func TestF1LargeWriteCrossesVerySlowHostLinkToTheOnlyGatewayOnce(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 100 << 10
+	options := buildExchangeOptions()
+	options.Gateways.SeparateCount = 1
+	s := startLinkedCluster(t, options)
+	sender := s.clients[0]
+	sender.hasOnlySeparateGateways = true
+	requireSavedPut(t, s, 0)
+	s.options.ValuePaddingBytes, sender.uplink.bytesPerSecond = valueBytes, 8<<10
+	write := s.Put(0)
+	require.NoError(t, s.RunUntil(15*time.Second, func() bool { return write.IsDone }))
+	require.Less(t, sender.uplink.sentBytes, valueBytes*5/4)
+}
