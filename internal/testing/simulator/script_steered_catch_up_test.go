@@ -353,11 +353,11 @@ func TestO7EachViewAsksAnotherSourceForLockedBlock(t *testing.T) {
 	s.Put(1)
 	require.NoError(t, s.RunFor(50*time.Millisecond))
 	// The liar is the first source. It also delivers the tip before the member that was asked.
-	hasPushedTip := false
+	hasPushedTip, lockedTip := false, tip // No quorum receives its later proposals.
 	dropMessages(s, func(packet Packet) bool {
 		if packet.From == lagging && isMessageKind(packet, "block_request") && !hasPushedTip {
 			hasPushedTip = true
-			s.Inject(Packet{From: liar, To: lagging, Message: tip})
+			s.Inject(Packet{From: liar, To: lagging, Message: lockedTip})
 			return true
 		}
 		return packet.From == liar && !isMessageKind(packet, "status")
