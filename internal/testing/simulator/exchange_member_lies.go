@@ -10,8 +10,9 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// falseBindingVersion is one that the member's own core does not use.
-const falseBindingVersion = 60_000
+// falseBindingVersion is one that the member's own core does not use. A host compares versions modulo 2^16, and would
+// ignore one above 2^15 as a replay.
+const falseBindingVersion = 30_000
 
 // liedRequest is a request that a Byzantine member answers by itself.
 type liedRequest struct {

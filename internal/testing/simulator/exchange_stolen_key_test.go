@@ -45,13 +45,17 @@ func impersonateMembers(s *Simulation, forge func(r *liedRequest, answer *wire.A
 	return answerCount
 }
 
-// requireForgedAnswersAreIgnored has a quorum of impostors answer a read in namedEpoch, with valid tags.
+// requireForgedAnswersAreIgnored has a quorum of impostors answer a read in namedEpoch, with valid tags. With rebinds,
+// they also send bindings with their keys of that epoch.
 func requireForgedAnswersAreIgnored(
-	t *testing.T, s *Simulation, host *client, namedEpoch *membership.Epoch, violation string,
+	t *testing.T, s *Simulation, host *client, namedEpoch *membership.Epoch, rebinds bool, violation string,
 ) {
 	t.Helper()
 	answerCount := impersonateMembers(s, func(r *liedRequest, answer *wire.AnswerRow) []item {
 		r.addStatement(answer, 0, namedEpoch, &wire.ReadAnswer{LastChange: 1, Result: forgedResult})
+		if rebinds {
+			return r.buildEpochItems(namedEpoch)
+		}
 		return []item{{kind: exchange.KindEpoch, payload: namedEpoch.Encoded}}
 	})
 	read := s.startRead(host, buildGet(0))
@@ -68,7 +72,7 @@ func TestR3DirectAnswerNeedsBindingWithActiveKey(t *testing.T) {
 	host := connectNewClient(t, s)
 	rotateKeys(t, s, 0, 1, 2)
 	const violation = "R3 violated: retired keys answered in the current epoch"
-	requireForgedAnswersAreIgnored(t, s, host, s.ledger.getLatestEpoch(), violation)
+	requireForgedAnswersAreIgnored(t, s, host, s.ledger.getLatestEpoch(), false, violation)
 	require.Positive(t, host.path.GetStatistics().InactiveKeyReplyCount)
 }
 
@@ -85,7 +89,7 @@ func TestR3AnswerInEpochOfEarlierMemberListDoesNotCount(t *testing.T) {
 	record.Keys[4] = &wire.MemberKeys{}
 	earlier, err := membership.DecodeEpoch(wire.Encode(record), s.genesis.ClusterID, s.genesis.Epoch.MemberList)
 	require.NoError(t, err)
-	requireForgedAnswersAreIgnored(t, s, host, earlier, "R3 violated: an epoch of an earlier member list counted")
+	requireForgedAnswersAreIgnored(t, s, host, earlier, true, "R3 violated: an epoch of an earlier member list counted")
 }
 
 // startClusterWithExpiredBindings returns a host whose bindings, with the keys of epoch 0, have expired while it was
@@ -103,7 +107,7 @@ func startClusterWithExpiredBindings(t *testing.T) (*Simulation, *client) {
 func TestK3AnswerNeedsUnexpiredBinding(t *testing.T) {
 	t.Parallel()
 	s, host := startClusterWithExpiredBindings(t)
-	requireForgedAnswersAreIgnored(t, s, host, s.genesis.Epoch, "K3 violated: expired keys answered a read")
+	requireForgedAnswersAreIgnored(t, s, host, s.genesis.Epoch, false, "K3 violated: expired keys answered a read")
 }
 
 func TestK3WriteReplyNeedsUnexpiredBinding(t *testing.T) {

@@ -56,4 +56,9 @@ var selectedPathMutations = []mutation{
 			"false"}},
 		detectors: []detector{{simulatorPackage, "TestFixedSeeds", "false_accusation at"}},
 	},
+	{
+		name:      "session_without_its_key",
+		edits:     []edit{{responderPackage + "/proofs.go", "FindInvalid(entries)", "FindInvalid(entries[:0])"}},
+		detectors: []detector{{simulatorPackage, "TestR1SessionNeedsPrivateKeyOfItsCertificate", "unauthorized at"}},
+	},
 }

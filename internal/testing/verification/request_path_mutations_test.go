@@ -23,12 +23,6 @@ var requestPathMutations = []mutation{
 		detectors: []detector{{simulatorPackage, "TestW3ReplyNeedsSignatureOfActiveKey", "retired_key at .*the receipt of"}},
 	},
 	{
-		name: "session_without_its_key",
-		edits: []edit{{"internal/protocol/channel/session.go",
-			"!verifier.Verify(identity.PublicKey, endorsement, message.Signature) ||", "endorsement == nil ||"}},
-		detectors: []detector{{simulatorPackage, "TestR1SessionNeedsPrivateKeyOfItsCertificate", "R1 violated"}},
-	},
-	{
 		name:      "delegation_unchecked",
 		edits:     []edit{{"internal/protocol/operation/write_frame.go", "entries = append(entries, delegation)", ""}},
 		detectors: []detector{{simulatorPackage, "TestW1FrameNeedsDelegationOfEachSigner", "no client signed.*W1 violated"}},

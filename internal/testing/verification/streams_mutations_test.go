@@ -142,4 +142,10 @@ var selectedPathMutations = []mutation{
 		edits:     []edit{{"internal/core/clientcore/lane.go", " && h.canSendFrame(current)", ""}},
 		detectors: []detector{{simulatorPackage, "TestOverloadEndsWithSurge", "the messages in flight grew"}},
 	},
+	{
+		name: "session_without_its_key",
+		edits: []edit{{"internal/protocol/channel/session.go",
+			"!verifier.Verify(identity.PublicKey, endorsement, message.Signature) ||", "endorsement == nil ||"}},
+		detectors: []detector{{simulatorPackage, "TestR1SessionNeedsPrivateKeyOfItsCertificate", "R1 violated"}},
+	},
 }
