@@ -78,16 +78,16 @@ Each test of streams has a successor on a gateway's link. The former are skipped
 
 ## Before the default changes
 
-- Known issues 105, 120 and 140 are regressions against streams. For 105, the changelog needs a step: every replica and gateway must reach all members' client addresses.
+- Known issues 105, 120, 165 and 167 are regressions against streams. For 105, the changelog needs a step: every replica and gateway must reach all members' client addresses.
 - `member rotate` promises 2 s, and its announcement now takes up to 20 s in a large fleet.
-- With the tag, the eclipse test no longer shows that a host rejects q-1 matching stale statements, because its twins' gateway assembles only f.
-- After `TestFleetKeepsItsServiceLevel/killed_gateway` had failed, it was changed to exempt the hosts of known issue 140, and to time each attempt of a put. Undo that with the fix. `TestF1KilledGatewayDelaysNoLaterRequest` has the original assertions, without the overload before it.
-- CI runs no end-to-end test with the tag, and not `make test-upgrade-exchange`.
+- CI runs no end-to-end test with the tag, none of the simulator's `exchange_*_test.go`, and not `make test-upgrade-exchange`.
 
 ## Before streams are deleted
 
-- Most scripts and all regression seeds still use streams. They test consensus, and moving them changes their timing, so each mutant that they detect must be run again.
-- These failed on independent requests for causes that were not traced: `TestLostAndOldDisksRecoverBySnapshot`, `TestRebuildingReplicaOfRestoredClusterAcceptsCorrectPeers`,
-  `TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled` and `TestV1SkippedViewsDoNotIncreaseTimeout`.
-- The simulator limits no host's link on this path, so an upload slower than 128 KiB/s is untested.
-- `replicatest` and `channeltest` script members and hosts in the messages of streams, and translate them.
+[2860](2860-the-scripts-on-independent-requests.md) has traced every script that failed with the tag, and [2861](2861-successors-of-the-scripts-of-streams.md) names the successors of those that end.
+Without the five packages of streams and the files with the constraint `!exchange`, 21,000 lines in all, the tree passes `go vet`. These steps remain:
+
+- Remove the branches on `UsesExchange`, and the five `streams_off.go` with them.
+- Remove what only streams use of `protocol/channel`, `protocol/quorum`, `core/watching` and the wire messages.
+- The documents name 24 tests that end, of which 8 belong to known issues.
+- `replicatest` and `channeltest` import no package of streams, but still script members and hosts in their messages. So `ClientMessage` and `ReplicaMessage` stay until their tests are rewritten.

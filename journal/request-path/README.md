@@ -74,3 +74,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2882-a-stale-refusal-failed-later-writes](2882-a-stale-refusal-failed-later-writes.md) | A stale refusal failed later writes (seed 6161100459), and reads that held up a repetition (seed 7000100654) |
 | [2820-refusing-the-excess](2820-refusing-the-excess.md) | An overload refused nothing, and key checks hid the delay of writes |
 | [2821-standbys-and-slow-links](2821-standbys-and-slow-links.md) | Standbys after an overload, a probe for hung gateways, and writes behind one slow link |
+| [2860-the-scripts-on-independent-requests](2860-the-scripts-on-independent-requests.md) | Every script and mutant on the other path: five bugs, and tests that had passed by their schedule |
+| [2861-successors-of-the-scripts-of-streams](2861-successors-of-the-scripts-of-streams.md) | What tests each promise once streams are deleted |
