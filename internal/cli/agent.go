@@ -47,7 +47,9 @@ To serve other hosts, add --allow-remote and --tls-cert. Agents behind one load 
 	flags.StringArrayVar(&agentConfig.Mounts, "mount", nil, "add a mount, as `PATH=COMPANY[/NAMESPACE[/PREFIX]]`; may be repeated")
 	flags.StringArrayVar(&agentConfig.KV1Mounts, "kv1-mount", nil,
 		"add a KV version 1 mount, as `PATH=COMPANY/NAMESPACE[/PREFIX]`; may be repeated")
-	flags.StringArrayVar(&agentConfig.DatabaseMounts, "database-mount", nil, "serve PATH/static-creds/NAME, as `PATH=COMPANY/NAMESPACE[/PREFIX]` (default database=COMPANY/default); may be repeated")
+	flags.StringArrayVar(&agentConfig.DatabaseMounts, "database-mount", nil,
+		"serve PATH/static-creds/NAME, and with --engine-config PATH/creds/ROLE, as `PATH=COMPANY/NAMESPACE[/PREFIX]` "+
+			"(default database=COMPANY/default); may be repeated")
 	flags.StringArrayVar(&agentConfig.TransitMounts, "transit-mount", nil,
 		"serve the transit engine with the keys in NAMESPACE-keys, as `PATH=COMPANY/NAMESPACE`; may be repeated")
 	flags.StringArrayVar(&agentConfig.PKIMounts, "pki-mount", nil,

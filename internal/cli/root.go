@@ -61,7 +61,7 @@ func newRootCommand() *cobra.Command {
 		runtimeconfig.ShortCommand.AttachTo(newKVCommand()), newExecCommand(), newSyncCommand(), newRotatorCommand(),
 		newNamespaceCommand(), newWorkloadCommand(), newMemberCommand(), newProposalCommand(), newReceiptCommand(), newAuditCommand(), newQuotaCommand(), newCompanyCommand(),
 		newLoginCommand(), newLogoutCommand(), newWhoAmICommand(), newAccessGroupCommand(), newEscrowCommand(),
-		newTransitCommand(), newPKICommand(),
+		newTransitCommand(), newPKICommand(), newLeaseCommand(),
 		newBackupCommand(), newRestoreCommand(), newVolumeCommand(), newBuildVersionCommand())
 	root.Long = `Heptad is a secrets store shared by several companies, each of which runs one replica.
 Values are encrypted by the client, and every answer is verified against a quorum of replicas.

@@ -35,6 +35,8 @@ type Rotator struct {
 	StatePrefix string `toml:"state_prefix,omitempty"`
 	// MaxConnections bounds the concurrent changes and logins for each connection_key.
 	MaxConnections int `toml:"max_connections,omitempty"`
+	// LeaseNamespaces are the targets of agents' database mounts, whose ended leases the rotator drops too.
+	LeaseNamespaces []string `toml:"lease_namespaces,omitempty"`
 	Monitoring
 	Rotations []Rotation `toml:"rotation"`
 }
@@ -97,7 +99,12 @@ func (r *Rotator) validate(fields *validator) {
 	fields.requireCondition("max_connections", r.MaxConnections >= 1 && r.MaxConnections <= maxRotatorConnections,
 		fmt.Sprintf("got %d, expected 1 to %d", r.MaxConnections, maxRotatorConnections))
 	r.validateAddresses(fields)
-	fields.requireCondition("rotation", len(r.Rotations) > 0, "expected at least one [[rotation]] table")
+	for _, namespace := range r.LeaseNamespaces {
+		_, err := operation.ParseNamespace(namespace)
+		fields.requireCondition("lease_namespaces", err == nil, fmt.Sprint(err))
+	}
+	fields.requireCondition("rotation", len(r.Rotations)+len(r.LeaseNamespaces) > 0,
+		"expected at least one [[rotation]] table, or lease_namespaces")
 	for index := range r.Rotations {
 		// A generated file repeats one mistake thousands of times, so only its first table is reported.
 		if r.Rotations[index].validate(fields, FormatRotationField(index, ""), r.StatePrefix != ""); len(fields.errs) > 0 {

@@ -71,3 +71,5 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [2900-transit](2900-transit.md) | Transit: authorization by the caller's read, a sampled limit of nonces, and Vault's formats |
 | [2901-certificates](2901-certificates.md) | Certificates: a new intermediate, lifetimes without revocation, and roles compared with Vault's |
 | [2960-test-of-transit](2960-test-of-transit.md) | A test of transit and certificates: both systems rotated an imported key, and three smaller bugs |
+| [2960-test-of-transit](2960-test-of-transit.md) | A test of transit: both systems rotated an imported key, and three smaller bugs |
+| [2920-database-leases](2920-database-leases.md) | The order of steps, the locks and the names that keep a database user from outliving its lease |

@@ -14,6 +14,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/leafca"
 	"github.com/rivenmoor/heptad/internal/crypto/transit"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/server/leases"
 )
 
 // engineKind describes a secrets engine whose calls the agent authorizes by grants.
@@ -29,6 +30,9 @@ var engineKinds = map[string]engineKind{
 	"pki": {listPath: "roles/", materialPrefix: leafca.RolePrefix, routes: []vaultpolicy.Route{
 		{Prefix: "issue/", Resource: "issue/", Capability: vaultpolicy.CapabilityUpdate},
 		{Prefix: "sign/", Resource: "sign/", Capability: vaultpolicy.CapabilityUpdate},
+	}},
+	"database": {listPath: "roles/", materialPrefix: leases.RolePrefix, routes: []vaultpolicy.Route{
+		{Prefix: "creds/", Resource: "creds/", Capability: vaultpolicy.CapabilityRead},
 	}},
 }
 

@@ -22,6 +22,7 @@ import (
 
 	"github.com/rivenmoor/heptad/client"
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/server/leases"
 )
 
 const (
@@ -98,6 +99,8 @@ type Agent struct {
 	configuredMounts []mount
 	engine           engineIdentity
 	transit          transitKeys
+	leaseReapers     leaseReapers
+	tokenLeases      *tokenLeases
 	// chainsByMount maps the path of a PKI mount to its *cachedChain.
 	chainsByMount sync.Map
 	// bytes is the budget that all workloads share.
@@ -155,8 +158,10 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(newFairQueue, 1)}
 	a.largeLists = newFairQueue(maxLargeListCount)
 	a.logins, a.backgroundChecks = newLoginSet(a.tokens, agentConfig.LoginLimit), newFairQueue(maxBackgroundCheckCount)
+	a.leaseReapers.byTarget = map[string]*leases.Reaper{}
+	a.tokenLeases = &tokenLeases{byDigest: map[tokenDigest]*leaseOwner{}}
 	if previous != nil { // A restore may have lost a company that had joined, which must not end the other mounts.
-		a.configuredMounts = previous.configuredMounts
+		a.configuredMounts, a.tokenLeases = previous.configuredMounts, previous.tokenLeases
 	} else if a.configuredMounts, err = parseMounts(&agentConfig, trust.GetAllCompanies()); err != nil {
 		return nil, fmt.Errorf("%w: %w", config.ErrInvalid, err)
 	}
@@ -276,6 +281,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 	}
 	a.logger.Info("agent is listening", "address", a.GetAddress().String())
 	serveErrors := make(chan error, 1)
+	defer a.closeLeaseReapers()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	goroutines.Go(func() { serveErrors <- server.Serve(a.listener) })
@@ -286,6 +292,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 	goroutines.Go(func() { a.pollRevocations(checkContext) })
 	goroutines.Go(func() { a.logInAsSuccessor(checkContext) })
 	goroutines.Go(func() { a.maintainEngineSession(checkContext) })
+	goroutines.Go(func() { a.runLeaseReapers(checkContext) })
 	ticker := time.NewTicker(reloadInterval)
 	defer ticker.Stop()
 	for {

@@ -93,6 +93,10 @@ func revokeToken(c *call) error {
 		return newBadRequestError("batch tokens cannot be revoked")
 	}
 	c.agent.tokens.revokeToken(c.token)
+	if err := c.agent.endTokenLeases(c.ctx, c.token.digest); err != nil {
+		return newStatusError(http.StatusServiceUnavailable,
+			"the token is revoked, and the agent repeats the revocation of its leases: %v", err)
+	}
 	return c.sendNoContent()
 }
 

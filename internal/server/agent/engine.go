@@ -24,7 +24,7 @@ var engineRoutes = map[engine]map[string]methodTable{
 	engineTransit: transitRoutes,
 	enginePKI:     pkiRoutes,
 
-	engineDatabase: {},
+	engineDatabase: {leaseSection: {http.MethodGet: createLease}},
 }
 
 // getMaterialKey returns the key that holds the material called name.

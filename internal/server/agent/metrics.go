@@ -27,6 +27,8 @@ var (
 		[]string{"member"}, nil)
 	lastCheckMetric = prometheus.NewDesc("heptad_agent_last_member_check_timestamp_seconds",
 		"When the agent last compared all members' answers, or 0.", nil, nil)
+	overdueLeasesMetric = prometheus.NewDesc("heptad_agent_overdue_leases",
+		"Database leases that have ended, and whose users are not yet dropped.", nil, nil)
 )
 
 // startMonitoring uses a listener of its own, so that a scraper on another host cannot reach the Vault API.
@@ -70,6 +72,8 @@ func (a *Agent) collectMetrics(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(falseAnswersMetric, prometheus.CounterValue, float64(member.ForgedCount), member.Name, "forged")
 		metrics <- prometheus.MustNewConstMetric(lateAnswersMetric, prometheus.CounterValue, float64(member.LateCount), member.Name)
 	}
+	metrics <- prometheus.MustNewConstMetric(overdueLeasesMetric, prometheus.GaugeValue,
+		float64(a.leaseReapers.countOverdue()))
 	metrics <- prometheus.MustNewConstMetric(lastCheckMetric, prometheus.GaugeValue, time.Duration(a.lastCheckTimeNs.Load()).Seconds())
 }
 

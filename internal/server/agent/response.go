@@ -111,10 +111,17 @@ func appendJSON(destination []byte, value any) []byte {
 // startEnvelope returns a response up to the value of "data", with room for dataBytes more.
 // Responses are appended rather than marshaled, so that a stored object is copied once and unchanged.
 func startEnvelope(dataBytes int, leaseSeconds int64) []byte {
+	return startLeaseEnvelope(dataBytes, "", leaseSeconds)
+}
+
+// startLeaseEnvelope is startEnvelope for a renewable lease, unless leaseID is empty.
+func startLeaseEnvelope(dataBytes int, leaseID string, leaseSeconds int64) []byte {
 	high, low := rand.Uint64(), rand.Uint64()
-	return fmt.Appendf(make([]byte, 0, envelopeBytes+dataBytes),
-		`{"request_id":"%08x-%04x-%04x-%04x-%012x","lease_id":"","renewable":false,"lease_duration":%d,"data":`,
-		high>>32, uint16(high>>16), uint16(high), low>>48, low<<16>>16, leaseSeconds)
+	body := fmt.Appendf(make([]byte, 0, envelopeBytes+dataBytes), `{"request_id":"%08x-%04x-%04x-%04x-%012x","lease_id":`,
+		high>>32, uint16(high>>16), uint16(high), low>>48, low<<16>>16)
+	body, _ = jsontext.AppendQuote(body, leaseID) // It replaces invalid UTF-8.
+	body = strconv.AppendBool(append(body, `,"renewable":`...), leaseID != "")
+	return append(strconv.AppendInt(append(body, `,"lease_duration":`...), leaseSeconds, 10), `,"data":`...)
 }
 
 func (c *call) finishEnvelope(body, auth []byte) []byte {

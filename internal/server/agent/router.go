@@ -162,7 +162,8 @@ func (c *call) dispatchRequest() error {
 			return newStatusError(http.StatusUnsupportedMediaType, "PATCH requires Content-Type of %s, provided %.80s", mergePatchType, mediaType)
 		}
 	}
-	isLocalPath := strings.HasPrefix(path, "sys/") && path != capabilitiesPath
+	_, _, isLeasePath := splitLeasePath(path)
+	isLocalPath := strings.HasPrefix(path, "sys/") && path != capabilitiesPath && !isLeasePath
 	runHandler := func() error {
 		if method == http.MethodPut || method == http.MethodPatch {
 			if err := c.parseBody(maxBodyBytes); err != nil {
@@ -218,6 +219,12 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 		c.path = eventType
 		return subscribeRoute, nil
 	}
+	if route, leaseID, isLeasePath := splitLeasePath(path); isLeasePath {
+		if c.path = leaseID; route == nil || method == methodList {
+			return nil, errUnsupportedLeaseRoute
+		}
+		return route, nil
+	}
 	for _, prefix := range mountPrefixes {
 		if rest, hasPrefix := strings.CutPrefix(path, prefix); hasPrefix {
 			c.path = rest
@@ -246,8 +253,8 @@ func (c *call) findRoute(path, method string) (methodTable, error) {
 	isList := method == methodList || method == methodScan
 	switch {
 	case c.mount.engine == engineDatabase && section != staticCredentialsSection:
-		return nil, newBadRequestError("the agent has no such route of the database engine: expected %s/static-creds/NAME",
-			c.mount.path)
+		return nil, newBadRequestError("the agent has no such route of the database engine: expected %s/creds/ROLE "+
+			"or %[1]s/static-creds/NAME", c.mount.path)
 	case path == c.mount.path+"/config" && c.mount.engine == engineKV2:
 		return configRoute, nil
 	case isList && (section == "metadata" || section == kv1Section):

@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/core/credrotation"
+	"github.com/rivenmoor/heptad/internal/server/leases"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 )
 
@@ -54,6 +55,11 @@ func Serve(settings *config.Rotator, logger *slog.Logger, runSession SessionRunn
 		}
 		for _, database := range r.databases {
 			workers.Go(func() { database.repairPasswords(ctx) })
+		}
+		for _, namespace := range settings.LeaseNamespaces {
+			reaper := leases.NewReaper(leases.NewManager(session, namespace, serverReadTimeout), logger)
+			defer reaper.Close()
+			workers.Go(func() { reaper.Run(ctx) })
 		}
 		workers.Wait()
 		return nil

@@ -12,6 +12,9 @@ import (
 // CheckSharedUsers returns config.ErrInvalid if one of credentials changes a user that another connection_key with the
 // same server's address needs, for a rotation or as its administrator. Each would end the other's password.
 func CheckSharedUsers(ctx context.Context, credentials []*Credential) error {
+	if len(credentials) == 0 { // The configuration has only lease_namespaces.
+		return nil
+	}
 	databases := slices.DeleteFunc(slices.Clone(credentials[0].rotator.databases), func(d *database) bool {
 		return d.credentials[0].Engine == config.EngineCommand
 	})

@@ -1,4 +1,5 @@
 // Package engine changes and tests passwords in PostgreSQL, MySQL, MariaDB and Redis, or through a program.
+// It also creates and drops the users of database leases.
 package engine
 
 import (

@@ -36,7 +36,7 @@ type mySQLEngine struct {
 	isCacheVerified atomic.Bool
 }
 
-func newMySQL(connection string) (Engine, error) {
+func newMySQL(connection string) (*mySQLEngine, error) {
 	parsed, err := parseURL(connection, mySQLSchemes)
 	if err != nil {
 		return nil, err
@@ -169,25 +169,32 @@ type mySQLFence struct {
 }
 
 func (f *mySQLFence) lockUser(ctx context.Context) (err error) {
-	timeoutSeconds := f.request.getTimeoutSeconds()
-	if _, err := f.ExecContext(ctx, "SET SESSION wait_timeout = ?", timeoutSeconds); err != nil {
-		return err
-	}
 	if f.accounts, err = f.listAccounts(ctx, f.request.Username); err != nil {
 		return err
 	}
-	lockName := fmt.Sprintf("heptad-rotator:%.16x", sha256.Sum256([]byte(f.request.Username))) // At most 64 characters.
-	var isLocked sql.NullBool
-	// Only MariaDB executes this comment. Its option --version can remove its name from @@version.
-	row := f.QueryRowContext(ctx, "SELECT GET_LOCK(?, ?), 0 /*M! + 1 */", lockName, timeoutSeconds)
-	err = row.Scan(&isLocked, &f.isMariaDB)
+	f.isMariaDB, err = f.acquireUserLock(ctx, f.request.Username, f.request.getTimeoutSeconds())
 	if err == nil && f.isDowngraded && !f.isMariaDB {
 		return errPlaintextConnection
 	}
-	if err == nil && !isLocked.Bool {
-		return fmt.Errorf("another connection has held the lock %s for %d s", lockName, timeoutSeconds)
-	}
 	return err
+}
+
+// acquireUserLock takes the named lock of username until the session ends, or has been idle for timeoutSeconds.
+func (s *mySQLSession) acquireUserLock(
+	ctx context.Context, username string, timeoutSeconds int64,
+) (isMariaDB bool, err error) {
+	if _, err := s.ExecContext(ctx, "SET SESSION wait_timeout = ?", timeoutSeconds); err != nil {
+		return false, err
+	}
+	lockName := fmt.Sprintf("heptad-rotator:%.16x", sha256.Sum256([]byte(username))) // At most 64 characters.
+	var isLocked sql.NullBool
+	// Only MariaDB executes this comment. Its option --version can remove its name from @@version.
+	row := s.QueryRowContext(ctx, "SELECT GET_LOCK(?, ?), 0 /*M! + 1 */", lockName, timeoutSeconds)
+	err = row.Scan(&isLocked, &isMariaDB)
+	if err == nil && !isLocked.Bool {
+		return false, fmt.Errorf("another connection has held the lock %s for %d s", lockName, timeoutSeconds)
+	}
+	return isMariaDB, err
 }
 
 func (f *mySQLFence) ApplyChange(ctx context.Context) (password string, err error) {
@@ -205,14 +212,19 @@ func (f *mySQLFence) setPassword(ctx context.Context) error {
 	// MySQL removes passwords from the statements that it logs. MariaDB does not, so it gets the stored hash.
 	clause, secret := " IDENTIFIED BY ", f.request.Password
 	if f.isMariaDB {
-		innerDigest := sha1.Sum([]byte(secret))
-		clause, secret = " IDENTIFIED BY PASSWORD ", fmt.Sprintf("*%X", sha1.Sum(innerDigest[:]))
+		clause, secret = " IDENTIFIED BY PASSWORD ", computeNativePasswordHash(secret)
 	}
 	// The driver would take a question mark in a name for a parameter, so the statement has none.
 	if strings.ContainsAny(secret, `'\`) {
 		return errors.New("the pending password has a quote or a backslash, so no rotator has generated it")
 	}
 	return f.alterAccounts(ctx, clause+"'"+secret+"'")
+}
+
+// computeNativePasswordHash returns what the plugin mysql_native_password stores.
+func computeNativePasswordHash(password string) string {
+	innerDigest := sha1.Sum([]byte(password))
+	return fmt.Sprintf("*%X", sha1.Sum(innerDigest[:]))
 }
 
 func (f *mySQLFence) alterAccounts(ctx context.Context, clause string) error {

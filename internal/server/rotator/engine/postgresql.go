@@ -51,7 +51,7 @@ type postgreSQLEngine struct {
 	lastParsed atomic.Pointer[pgconn.Config]
 }
 
-func newPostgreSQL(connection string, maxConnections int) (Engine, error) {
+func newPostgreSQL(connection string, maxConnections int) (*postgreSQLEngine, error) {
 	parsed, err := parseURL(connection, postgreSQLSchemes)
 	if err != nil {
 		return nil, err

@@ -17,10 +17,9 @@ func TestPostgreSQLLoginReadsCertificateFilesAgain(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "ca.pem")
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
 	require.NoError(t, os.WriteFile(path, certificate, 0o600))
-	created, err := newPostgreSQL("postgresql://admin:password@127.0.0.1:1/db?sslmode=verify-full&sslrootcert="+path, 1)
+	e, err := newPostgreSQL("postgresql://admin:password@127.0.0.1:1/db?sslmode=verify-full&sslrootcert="+path, 1)
 	require.NoError(t, err)
-	defer created.Close()
-	e := created.(*postgreSQLEngine)
+	defer e.Close()
 	settings := &e.pool.Config().ConnConfig.Config
 	first := settings.TLSConfig.RootCAs
 

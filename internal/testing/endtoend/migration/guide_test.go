@@ -55,6 +55,8 @@ func provisionCompany(vault *vaultServer, ci *jwtlogintest.Provider, apiServer *
 		path "secret/data/+/shared"        { capabilities = ["read"] }
 		path "secret/data/app-*"           { capabilities = ["read"] }
 		path "legacy/billing/*"            { capabilities = ["create", "read", "update", "delete", "list"] }
+		path "database/creds/*"            { capabilities = ["read"] }
+		path "database/creds/payroll"      { capabilities = ["deny"] }
 		path "transit/encrypt/orders"      { capabilities = ["update"] }
 		path "transit/keys/+"              { capabilities = ["read"] }
 		path "transit/keys/+/rotate"       { capabilities = ["update"] }
@@ -92,11 +94,14 @@ func TestGuide(t *testing.T) {
 	apiServer := jwtlogintest.NewAPIServer(t)
 	provisionCompany(vault, ci, apiServer)
 	clients, transit, pki := provisionAppRoleClients(vault), provisionTransit(vault), provisionPKI(vault)
+	databaseAddress := porttest.ReserveAddress(t)
+	provisionDatabase(vault, databaseAddress)
 	vault.writePolicy("migration", listCodeBlocks(t, "vault-translation.md", "hcl")[0])
 	m := newMigration(t, vault, endtoend.StartCluster(t, endtoend.Options{}))
 	agentAddress := porttest.ReserveAddress(t)
 	token := vault.write("auth/token/create", object{"policies": []string{"migration"}}).GetString(t, "auth.client_token")
 	m.variables = append(m.variables, "AGENT_ADDRESS="+agentAddress, "VAULT_TOKEN="+token)
+	m.variables = append(m.variables, "DATABASE_URL=postgresql://admin:admin-password@"+databaseAddress+"/postgres")
 	kubectl := fmt.Sprintf(`kubectl() { case "$*" in *jwks) echo '%s';; *reviewer*) echo %s;; *) echo %s;; esac; }`+"\n",
 		kubernetes.EncodeKeySet(), jwtlogintest.ReviewerToken, signServiceAccountToken(kubernetes, "default", "default"))
 
@@ -108,6 +113,7 @@ func TestGuide(t *testing.T) {
 	require.Contains(t, m.readFile("access.toml"),
 		`# - policy "billing", line 4: path "secret/data/+/shared": the wildcard`)
 	t.Run("Differences", func(t *testing.T) { checkDifferences(t, *m, vault) })
+	t.Run("DatabaseRoles", func(t *testing.T) { checkUnsupportedDatabaseRoles(t, *m, vault) })
 
 	agent := m.buildShell(agentScript + "wait")
 	agent.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -131,12 +137,14 @@ func TestGuide(t *testing.T) {
 	t.Run("Policies", func(t *testing.T) { checkBilling(t, clients.billing.logIn(t, server)) })
 	t.Run("TransitWithoutVault", func(t *testing.T) { transit.checkWithoutVault(t, server) })
 	t.Run("CertificatesWithoutVault", func(t *testing.T) { pki.checkWithoutVault(t, server) })
+	t.Run("Leases", func(t *testing.T) { checkDatabaseGrants(t, clients.billing.logIn(t, server)) })
 	t.Run("Logins", func(t *testing.T) { checkLogins(t, server, ci, kubernetes, apiServer) })
 }
 
 // checkDifferences changes each system in turn, and undoes that.
 func checkDifferences(t *testing.T, m migration, vault *vaultServer) {
-	const verify = "heptad access verify-vault" + mountFlags + " --mount transit=org1/transit --mount pki=org1/pki"
+	const verify = "heptad access verify-vault" + mountFlags +
+		" --mount transit=org1/transit --mount pki=org1/pki --mount database=org1/database"
 	m.t = t
 	for _, test := range []struct{ scope, grantee, expected string }{
 		{"org1/secret/billing/", "org1/vault/approle/billing",
@@ -146,6 +154,7 @@ func checkDifferences(t *testing.T, m migration, vault *vaultServer) {
 		{"org1/heptad-approle/approle/role/ci/secret-id --permission put", "org1/vault/approle/billing",
 			`as vault/approle/billing: update: "auth/approle/role/ci/secret-id"`},
 		{"org1/transit/decrypt/", "org1/vault/approle/billing", `as vault/approle/billing: update: "transit/decrypt/`},
+		{"org1/database/creds/", "org1/vault/approle/billing", `as vault/approle/billing: read: "database/creds/payroll"`},
 		{"org1/legacy/other", "org1", `WIDER group vault/developer: read: "legacy/other"`},
 	} {
 		m.requireStatus(0, "heptad namespace grant "+test.scope+" "+test.grantee)
@@ -179,7 +188,7 @@ func checkBilling(t *testing.T, billing agenttest.Caller) {
 		"kv put legacy/billing/new value=1":                      "Success",
 		"kv list legacy":                                         "billing/",
 		"kv get secret/billing/admin/root-key":                   "permission denied",
-		"read database/creds/billing":                            "the agent has no such",
+		"read ssh/roles/a":                                       "the agent has no such",
 		"login -method=userpass username=ann password=secret":    "the supported auth methods are",
 	} {
 		require.Contains(t, runVault(t, billing, strings.Fields(arguments)...), expected, arguments)

@@ -1,0 +1,263 @@
+package engine
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/rivenmoor/heptad/internal/base/retry"
+)
+
+const (
+	sqlStateUndefinedObject = "42704"
+	sqlStateInternalError   = "XX000"
+)
+
+// catalogConflicts are the messages, with sqlStateInternalError, for a catalog row that another transaction has
+// changed. Two grants on one table conflict in that way.
+var catalogConflicts = []string{"tuple concurrently updated", "tuple concurrently deleted"}
+
+type postgreSQLLeaseEngine struct {
+	*postgreSQLEngine
+
+	mutex        sync.Mutex
+	announcement *pgx.Conn
+}
+
+// postgreSQLUserLock is a transaction that holds an advisory lock.
+type postgreSQLUserLock struct {
+	connection *pgxpool.Conn
+	username   string
+}
+
+func buildAdvisoryLockQuery(username string) string {
+	digest := sha256.Sum256([]byte(username))
+	return fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d)", binary.BigEndian.Uint64(digest[:])>>1)
+}
+
+func (e *postgreSQLLeaseEngine) LockUser(ctx context.Context, username string) (UserLock, error) {
+	connection, err := e.acquireConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := connection.Exec(ctx, fmt.Sprintf("BEGIN; SET LOCAL idle_in_transaction_session_timeout = '%ds'; %s",
+		leaseIdleSeconds, buildAdvisoryLockQuery(username))); err != nil {
+		connection.Release()
+		return nil, err
+	}
+	return &postgreSQLUserLock{connection: connection, username: username}, nil
+}
+
+// executeStatement runs statement, and again after each conflict with a concurrent transaction. Inside a transaction
+// block it uses a savepoint, so that the locks remain.
+func executeStatement(ctx context.Context, connection *pgxpool.Conn, statement string) error {
+	isInTransaction := connection.Conn().PgConn().TxStatus() != 'I'
+	if isInTransaction {
+		if _, err := connection.Exec(ctx, "SAVEPOINT heptad"); err != nil {
+			return err
+		}
+	}
+	for {
+		_, err := connection.Exec(ctx, statement)
+		answer, isAnswer := errors.AsType[*pgconn.PgError](err)
+		if !isAnswer || answer.Code != sqlStateInternalError || !slices.Contains(catalogConflicts, answer.Message) {
+			return err
+		}
+		if isInTransaction {
+			if _, err := connection.Exec(ctx, "ROLLBACK TO heptad"); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func hasSQLState(err error, code string) bool {
+	answer, isAnswer := errors.AsType[*pgconn.PgError](err)
+	return isAnswer && answer.Code == code
+}
+
+// CreateUser sends only the password's verifier, because the server logs statements. The user appears together with
+// its expiry, whether or not the statements set one.
+func (l *postgreSQLUserLock) CreateUser(ctx context.Context, user NewUser) error {
+	verifier, err := computeSCRAMVerifier(user.Password)
+	if err != nil {
+		return err
+	}
+	for index, statement := range user.Statements {
+		err := executeStatement(ctx, l.connection, fillTemplates(statement, l.username, verifier, user.ExpiryTime))
+		if err != nil {
+			return newStatementError(index, strings.TrimPrefix(verifier, "SCRAM-SHA-256"), err)
+		}
+	}
+	return l.SetExpiry(ctx, user.ExpiryTime)
+}
+
+func (l *postgreSQLUserLock) SetExpiry(ctx context.Context, expiryTime time.Time) error {
+	err := executeStatement(ctx, l.connection, fmt.Sprintf("ALTER ROLE %s VALID UNTIL '%s'; COMMIT",
+		pgx.Identifier{l.username}.Sanitize(), formatExpiry(expiryTime)))
+	if hasSQLState(err, sqlStateUndefinedObject) {
+		return ErrUnknownUser
+	}
+	return err
+}
+
+// Close relies on the pool, which closes a connection that is still in a transaction.
+func (l *postgreSQLUserLock) Close() { l.connection.Release() }
+
+// DropUser takes the lock only if it finds no role. A role's creation has committed, and its own sessions could
+// hold the lock for ever.
+func (e *postgreSQLLeaseEngine) DropUser(ctx context.Context, username string, statements []string) error {
+	connection, err := e.acquireConnection(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Release()
+	role := postgreSQLRole{connection: connection, name: username}
+	findRole := func() error {
+		return connection.QueryRow(ctx, `SELECT oid, pg_catalog.pg_has_role(oid, 'USAGE')
+FROM pg_catalog.pg_roles WHERE rolname = $1`, username).Scan(&role.id, &role.isInherited)
+	}
+	if err = findRole(); errors.Is(err, pgx.ErrNoRows) {
+		if _, err = connection.Exec(ctx, buildAdvisoryLockQuery(username)); err == nil {
+			err = findRole()
+		}
+	}
+	if err == nil {
+		err = role.dropRole(ctx, statements)
+	}
+	if err != nil && !errors.Is(err, pgx.ErrNoRows) && errors.Is(findRole(), pgx.ErrNoRows) && role.id != 0 {
+		return role.endSessions(ctx) // A concurrent drop has succeeded.
+	}
+	if errors.Is(err, pgx.ErrNoRows) {
+		return nil
+	}
+	return err
+}
+
+// postgreSQLRole is the user of a lease, and an administrator's connection.
+type postgreSQLRole struct {
+	connection *pgxpool.Conn
+	name       string
+	id         uint32
+	// isInherited reports that the administrator has the role's privileges, as it needs to end the role's sessions
+	// and to revoke its privileges.
+	isInherited bool
+}
+
+func (r *postgreSQLRole) buildTerminationQuery() string {
+	return fmt.Sprintf("SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_activity WHERE usesysid = %d",
+		r.id)
+}
+
+// endSessions returns once the role has no session.
+func (r *postgreSQLRole) endSessions(ctx context.Context) error {
+	for {
+		result, err := r.connection.Exec(ctx, r.buildTerminationQuery())
+		if err != nil || result.RowsAffected() == 0 {
+			return err
+		}
+		retry.SleepFor(ctx, sessionPollInterval)
+	}
+}
+
+// dropRole disables the role first, so that it is unusable even if objects prevent its drop.
+func (r *postgreSQLRole) dropRole(ctx context.Context, statements []string) error {
+	quotedName := pgx.Identifier{r.name}.Sanitize()
+	var statementErr error
+	if !r.isInherited {
+		statementErr = executeStatement(ctx, r.connection, "GRANT "+quotedName+" TO CURRENT_USER")
+	}
+	// A session can lock its own role's row, by an open transaction that changes its password.
+	disabling := "ALTER ROLE " + quotedName + " NOLOGIN PASSWORD NULL"
+	if err := executeStatement(ctx, r.connection, r.buildTerminationQuery()+"; "+disabling); err != nil {
+		return errors.Join(err, statementErr, executeStatement(ctx, r.connection, disabling))
+	}
+	if err := r.endSessions(ctx); err != nil {
+		return err
+	}
+	for index, statement := range statements {
+		if err := executeStatement(ctx, r.connection, fillTemplates(statement, r.name, "", time.Time{})); err != nil {
+			statementErr = errors.Join(statementErr, fmt.Errorf("revocation_statements[%d]: %w", index, err))
+		}
+	}
+	// DROP OWNED revokes privileges, but also deletes objects. REASSIGN OWNED would give the administrator's
+	// privileges to the role's views and SECURITY DEFINER functions. So a role with objects remains.
+	var exists, ownsObjects bool
+	err := r.connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE oid = $1),
+EXISTS (SELECT FROM pg_catalog.pg_shdepend WHERE refclassid = 'pg_catalog.pg_authid'::regclass AND refobjid = $1
+AND deptype = 'o' AND classid <> 'pg_catalog.pg_default_acl'::regclass)`, r.id).Scan(&exists, &ownsObjects)
+	switch {
+	case err == nil && ownsObjects:
+		err = errors.New("the role is disabled, but owns objects; run REASSIGN OWNED, or add it to revocation_statements")
+	case err == nil && exists:
+		err = executeStatement(ctx, r.connection, "DROP OWNED BY "+quotedName+"; DROP ROLE "+quotedName)
+	}
+	if err != nil {
+		return errors.Join(err, statementErr)
+	}
+	return r.endSessions(ctx) // A login that had passed its checks before NOLOGIN may have been invisible.
+}
+
+func (e *postgreSQLLeaseEngine) ListUsers(ctx context.Context) ([]string, error) {
+	connection, err := e.acquireConnection(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Release()
+	rows, _ := connection.Query(ctx, // CollectRows returns the error.
+		"SELECT rolname FROM pg_catalog.pg_roles WHERE pg_catalog.strpos(rolname, $1) = 1", LeaseUserPrefix)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+func (e *postgreSQLLeaseEngine) Announce(ctx context.Context, name string) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.announcement == nil || e.announcement.IsClosed() {
+		connection, err := e.acquireConnection(ctx)
+		if err != nil {
+			return err
+		}
+		e.announcement = connection.Hijack()
+	}
+	// PostgreSQL 14 has added idle_session_timeout.
+	_, err := e.announcement.Exec(ctx, `SELECT pg_catalog.set_config('application_name', $1, false),
+(SELECT pg_catalog.set_config(name, $2, false) FROM pg_catalog.pg_settings WHERE name = 'idle_session_timeout')`,
+		name, fmt.Sprintf("%ds", leaseIdleSeconds))
+	return err
+}
+
+func (e *postgreSQLLeaseEngine) Withdraw() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.announcement != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = e.announcement.Close(ctx) // The socket is closed in any case.
+	}
+}
+
+func (e *postgreSQLLeaseEngine) IsAnnounced(ctx context.Context, name string) (bool, error) {
+	connection, err := e.acquireConnection(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer connection.Release()
+	result, err := connection.Exec(ctx, `SELECT FROM pg_catalog.pg_stat_activity
+WHERE application_name = $1 AND pg_catalog.strpos(usename, $2) <> 1`, name, LeaseUserPrefix)
+	return result.RowsAffected() > 0, err
+}
+
+func (e *postgreSQLLeaseEngine) Close() {
+	e.Withdraw()
+	e.postgreSQLEngine.Close()
+}
