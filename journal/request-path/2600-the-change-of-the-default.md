@@ -79,6 +79,7 @@ Each test of streams has a successor on a gateway's link. The former are skipped
 ## Before the default changes
 
 - Known issues 105, 120, 165 and 167 are regressions against streams. For 105, the changelog needs a step: every replica and gateway must reach all members' client addresses.
+- Two scripts of consensus fail with the tag, by their schedule ([2860](2860-the-scripts-on-independent-requests.md)).
 - `member rotate` promises 2 s, and its announcement now takes up to 20 s in a large fleet.
 - CI runs no end-to-end test with the tag, none of the simulator's `exchange_*_test.go`, and not `make test-upgrade-exchange`.
 

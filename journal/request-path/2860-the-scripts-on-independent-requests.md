@@ -37,12 +37,18 @@ The first model of a host's link moved a connection's upload to the back wheneve
 | `TestV1SkippedViewsDoNotIncreaseTimeout` | The paused members had been silent for 102 ms of a timeout of 100 ms, so some replicas entered their view | They pause 20 ms earlier |
 | `TestO10MissingBodiesStopNoDeadline` | A new host's first write reaches only q members, so the primary sent the others every body | The host reads first |
 | `TestLoneSuspicionChangesNoViewAndStopsNoVote` | The random workload wrote nothing in time | It starts a put |
-| `TestViewChangeFetchesFullWindowOnSlowNetwork` | Its 70 new hosts did not fill the window in one view | With the tag, they connect first |
+| `TestViewChangeFetchesFullWindowOnSlowNetwork` | The writes of its 70 new hosts made too few blocks in one view | With the tag, they connect first, and write 12 ms apart |
+| `TestPausesOfHostAndReplicasCauseFewFailovers` | Its limit of dials counted f+1 embedded gateways, and this host rotates through all. It made 6 or 7 dials, and on streams 6 in 2 of 4 other seeds | With the tag, the limit is 9 instead of 5 |
 | `TestO9LateResponseEndsFurtherFetches` | One latency of 117 ms let a third request precede the first byte. A shorter delay of the requests was a wrong guess | The successor forbids any request once bytes have arrived |
 | `TestO9LateResponseAtMinimumRateReplacesNoPrimary` | With a third copy on the link, the put did not end in 2 minutes | Known issue 74 says so |
 | `TestR7HostThatReachesOnlyFaultCountMembersKeepsItsList` | The simulator let a blocked member's own notices pass | It drops them |
 
 `TestRebuildingReplicaOfRestoredClusterAcceptsCorrectPeers` no longer failed.
+
+Two tests fail with the tag since later changes of the schedule, and are unchanged:
+
+- `TestC8DelayedStatusesDoNotStallCatchUpOverLargeBlocks` takes 10.3 s against a limit of 9 s. Of six other seeds, two exceed it with the tag, and three on streams.
+- `TestO9FetchOnSharedLinkReplacesNoPrimary` meets known issue 74. A second request precedes the first byte, and two copies outlast the allowance of 10 s. The backup then asks every member in turn, and the put does not end in 2 minutes. Six other seeds pass on both paths.
 
 ## Mutants
 

@@ -113,9 +113,13 @@ func TestViewChangeFetchesFullWindowOnSlowNetwork(t *testing.T) {
 	options.NetworkLatency, options.DiskLatency = 25*time.Millisecond, 100*time.Microsecond
 	s := New(options)
 	requireSavedPut(t, s, 0)
-	for options.UsesExchange && len(s.clients) < 70 { // New hosts would send too few writes before the view's timeout.
-		s.addClient()
-		s.startRead(s.clients[len(s.clients)-1], buildGet(0))
+	putInterval := 5 * time.Millisecond
+	if options.UsesExchange {
+		// The primary proposes a block per 18 ms, and must get writes for 40 of them before the view's timeout.
+		for putInterval = 12 * time.Millisecond; len(s.clients) < 70; {
+			s.addClient()
+			s.startRead(s.clients[len(s.clients)-1], buildGet(0))
+		}
 	}
 	require.NoError(t, s.RunFor(time.Second))
 	var highestCommitSequence uint64
@@ -125,7 +129,7 @@ func TestViewChangeFetchesFullWindowOnSlowNetwork(t *testing.T) {
 	})
 	for range 70 {
 		s.PutFromIdleClient(1)
-		require.NoError(t, s.RunFor(5*time.Millisecond))
+		require.NoError(t, s.RunFor(putInterval))
 	}
 	require.NoError(t, s.RunUntil(stepTimeout, func() bool { return highestCommitSequence >= s.GetCommittedSequence()+40 }))
 

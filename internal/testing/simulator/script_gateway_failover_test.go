@@ -182,7 +182,8 @@ func TestPausesOfHostAndReplicasCauseFewFailovers(t *testing.T) {
 	}
 	measureRequests(t, s, 20*time.Second)
 	require.Less(t, getFailoverCount(sender), uint64(7), "few of the 130 pauses fall between a probe and an echo")
-	require.LessOrEqual(t, getDialCount(sender), uint64(2+3), "the separate gateways and f+1 embedded ones, once each")
+	require.LessOrEqual(t, getDialCount(sender), uint64(2+searchedGatewayCount),
+		"the separate gateways and the embedded ones that a host tries, once each")
 	require.EqualValues(t, 7, getHandshakeCount(sender))
 }
 

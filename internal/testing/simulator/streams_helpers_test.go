@@ -139,3 +139,6 @@ func repairGateways(targets ...*gatewayMachine) {
 }
 
 const embeddedGatewayDialCount = 1
+
+// searchedGatewayCount is f+1.
+const searchedGatewayCount = 3
