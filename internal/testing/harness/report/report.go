@@ -27,7 +27,7 @@ const (
 	minAnsweredFraction = 0.5
 )
 
-// Report is the report file. docs/internals/harness.md defines its fields.
+// Report is the report file. docs/internals/harness.md explains its measurements.
 type Report struct {
 	FormatVersion int     `json:"format_version"`
 	Workload      string  `json:"workload"`

@@ -13,18 +13,26 @@ type Action string
 
 // The values of Fault.Action.
 const (
-	Kill      Action = "kill"
-	Restart   Action = "restart"
-	Wipe      Action = "wipe"
-	Pause     Action = "pause"
-	Resume    Action = "resume"
+	Kill    Action = "kill"
+	Restart Action = "restart"
+	// Wipe sends SIGKILL and erases the data directory.
+	Wipe   Action = "wipe"
+	Pause  Action = "pause"
+	Resume Action = "resume"
+	// Partition cuts the targets, as a group, from the other replicas. In a fleet, a company's first issuer and
+	// gateway share its replica's address.
 	Partition Action = "partition"
-	Heal      Action = "heal"
+	// Heal ends Partition and Proxy faults.
+	Heal Action = "heal"
+	// RotateAll makes every company request a rotation.
 	RotateAll Action = "rotate_all"
+	// Revoke makes the next company revoke the target's active key.
 	Revoke    Action = "revoke"
 	Byzantine Action = "byzantine"
 	Proxy     Action = "proxy"
 
+	// RollingRestart sends each target in turn SIGTERM once it is safe to stop, and starts it again. Later faults wait
+	// until it is healthy.
 	RollingRestart Action = "rolling_restart"
 )
 

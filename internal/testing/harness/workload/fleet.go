@@ -9,10 +9,18 @@ import (
 
 // The actions on sites, links, disks and gateways.
 const (
-	SiteLoss         Action = "site_loss"
-	Link             Action = "link"
-	SlowDisk         Action = "slow_disk"
-	KillGateway      Action = "kill_gateway"
+	// SiteLoss drops the site's packets and suspends its servers. Its hosts restart in their second site over
+	// Fault.MoveDuration, with new logins and empty caches, and stay there. The report excludes them until then.
+	SiteLoss Action = "site_loss"
+	// Link makes the company's link lose 2% of its packets (ModeLoss), or nine tenths of its bandwidth
+	// (ModeBandwidth).
+	Link Action = "link"
+	// SlowDisk makes each sync take 100 ms longer.
+	SlowDisk Action = "slow_disk"
+	// KillGateway kills the company's first gateway, and starts it again after Fault.Duration.
+	KillGateway Action = "kill_gateway"
+	// ByzantineGateway makes the company's first gateway apply Fault.Mode to each packet: drop, delay (up to 500 ms),
+	// replay, reorder, forge, or by default mixed, which draws one of them or none.
 	ByzantineGateway Action = "byzantine_gateway"
 )
 
@@ -31,6 +39,7 @@ const (
 )
 
 // HostNamespaces counts the namespaces of each host: those of its company, and those that all companies may use.
+// The shared ones are drawn by Zipf 0.99 from a tenth of all namespaces.
 type HostNamespaces struct {
 	Own    int `json:"own"`
 	Shared int `json:"shared"`

@@ -8,8 +8,11 @@ import (
 
 // The actions that overload a cluster.
 const (
+	// ClientFlood runs clients of the target's company in other processes. Its undo revokes them, and reports the
+	// duration of that as revocation_ms.
 	ClientFlood Action = "flood"
-	Throttle    Action = "throttle"
+	// Throttle sends SIGSTOP and SIGCONT every 3 ms, which takes half of the replica's CPU time.
+	Throttle Action = "throttle"
 )
 
 // The values of Fault.Mode for ClientFlood.
@@ -22,13 +25,17 @@ const (
 	SmallReads    = "small_reads"
 	LeakedClients = "leaked_clients"
 
-	RawReads         = "raw_reads"
-	RawMarkedReads   = "raw_marked_reads"
-	RawLists         = "raw_lists"
+	RawReads = "raw_reads"
+	// RawMarkedReads sends false key checks and repeated frames.
+	RawMarkedReads = "raw_marked_reads"
+	// RawLists sends lists that are not marked as bulk.
+	RawLists = "raw_lists"
+	// RawWrites sends half of its writes to the backups only.
 	RawWrites        = "raw_writes"
 	RawInvalidWrites = "raw_invalid_writes"
-	RawControl       = "raw_control"
-	RawHandshakes    = "raw_handshakes"
+	// RawControl sends pings, statuses, session proofs, and undecodable and empty messages.
+	RawControl    = "raw_control"
+	RawHandshakes = "raw_handshakes"
 )
 
 // RawFloodModes lists the modes of ClientFlood that bypass the client library.

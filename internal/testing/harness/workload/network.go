@@ -8,11 +8,20 @@ const (
 	ModeInbound  = "inbound"
 	ModeOutbound = "outbound"
 
-	ModeDrop         = "drop"
-	ModeDelay        = "delay"
-	ModeReplay       = "replay"
-	ModeForge        = "forge"
-	ModeEclipse      = "eclipse"
+	// ModeDrop ends each connection within 500 ms.
+	ModeDrop = "drop"
+	// ModeDelay holds each segment for 100 ms.
+	ModeDelay = "delay"
+	// ModeReplay sends the target's binding and votes on other connections, and ordered requests again.
+	ModeReplay = "replay"
+	// ModeForge mixes votes under current and retired keys, and binds with retired keys and a forged root.
+	ModeForge = "forge"
+	// ModeEclipse lets the targets and hosts reach only twins and impostors, which offer forged blocks, bindings,
+	// answers and receipts. It needs a RotateAll inside it, so that the proxy can sign a commit certificate that is
+	// valid in the targets' epoch. The targets then also hear one correct member, since a replica requests blocks only
+	// when f+1 are ahead. The fault fails if a target executes a forged block.
+	ModeEclipse = "eclipse"
+	// ModeEclipseGroup is ModeEclipse, in which the targets and hosts also reach the targets.
 	ModeEclipseGroup = "eclipse_group"
 )
 

@@ -46,7 +46,10 @@ type Workload struct {
 	// NewProcessPeriod, unless it is zero, makes one get in this many come from a new client that logs in first.
 	NewProcessPeriod int `json:"new_process_period"`
 
-	// Any of these fields makes the workload a fleet's; see IsFleet.
+	// Any of these fields makes the workload a fleet's; see IsFleet. CompanyWeights divides hosts, sessions,
+	// namespaces and load. A company's GatewayCount gateways alternate between its two sites. It uses one per tenth
+	// of the fleet, and a host prefers one in its own site. BroadcastPeriod separates changes of the key that every
+	// host watches.
 	Sites                    []Site          `json:"sites"`
 	Network                  *Network        `json:"network"`
 	CompanyWeights           []float64       `json:"company_weights"`
@@ -101,7 +104,8 @@ type Phase struct {
 	ListLimit         *int          `json:"list_limit"`
 	TxnKeyCount       *int          `json:"txn_key_count"`
 	ReconnectFraction float64       `json:"reconnect_fraction"`
-	// LoginRate counts new workloads per second, of which NewClientFraction start a new client.
+	// LoginRate counts new workloads per second, of which NewClientFraction start a new client. Each reads five
+	// secrets, of which the last four count as reads. It never closes its session; a new client's sockets are closed.
 	LoginRate         float64 `json:"login_rate"`
 	NewClientFraction float64 `json:"new_client_fraction"`
 	// IsOverload declares a rate beyond capacity, at which refusals do not make the check incomplete.
@@ -121,9 +125,12 @@ type Mix struct {
 
 // The values of Distribution.Name.
 const (
-	Uniform    = "uniform"
-	Zipf       = "zipf"
-	Hotspot    = "hotspot"
+	Uniform = "uniform"
+	// Zipf gives rank r the weight r^-Theta, with the same ranks for reads and writes.
+	Zipf = "zipf"
+	// Hotspot selects one of HotKeyCount items with probability HotFraction.
+	Hotspot = "hotspot"
+	// Latest gives the key of the r-th latest write the weight r^-0.99.
 	Latest     = "latest"
 	Sequential = "sequential"
 )
