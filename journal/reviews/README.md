@@ -31,3 +31,4 @@ Reviews of code, tests and docs, and the layout of the tree. [The main index](..
 | [1909-problems-that-only-the-journal-knew](1909-problems-that-only-the-journal-knew.md) | Problems that only the journal knew at v0.4.0 |
 | [1956-two-narrowed-promises](1956-two-narrowed-promises.md) | Two promises had been narrowed instead of listing their bugs |
 | [2770-test-of-issuer-sessions-and-watches](2770-test-of-issuer-sessions-and-watches.md) | A test of issuer sessions, early fetches, announcements and watches |
+| [2975-shortening-the-user-manual](2975-shortening-the-user-manual.md) | What the guide and the operations pages could lose, and what they could not |
