@@ -62,3 +62,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [2200-fixtures-of-v0.5.0](2200-fixtures-of-v0.5.0.md) | Fixtures of v0.5.0 |
 | [2500-independent-requests-in-the-simulator](2500-independent-requests-in-the-simulator.md) | What the first seeds with independent requests found |
 | [2407-ci-on-a-starved-machine](2407-ci-on-a-starved-machine.md) | CI ran hundreds of clusters at once on a machine that had lost most of its cores |
+| [2970-catalogues-of-faults-and-attacks](2970-catalogues-of-faults-and-attacks.md) | The faults of other BFT systems and the attacks on independent requests, with their tests |
