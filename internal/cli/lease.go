@@ -130,8 +130,14 @@ A workload can obtain a new lease until its grant is revoked too.
 		for index, record := range records {
 			usernames[index] = record.Username
 		}
-		if _, err := manager.MarkEnded(ctx, usernames...); err != nil {
+		ended, err := manager.MarkEnded(ctx, usernames...)
+		if err != nil {
 			return addHint(err, "Some revocations may be saved. Repeat the command.")
+		}
+		if slices.ContainsFunc(ended, func(lease *leases.Lease) bool { return lease.IsPurged }) {
+			err := fmt.Errorf("%w: the revocations are saved, but the storage quota is full, so no record can confirm "+
+				"the drops", client.ErrOutcomeUnknown)
+			return addHint(err, "An agent with this mount finds the users within 5 s, and drops them. Check the database.")
 		}
 		if err := waitForDrops(ctx, call, manager, usernames, showsProgress); err != nil {
 			return err

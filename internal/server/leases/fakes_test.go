@@ -32,6 +32,8 @@ type fakeStore struct {
 	sequence  uint64
 	// oldestSequence is the first one from which changes can be read.
 	oldestSequence uint64
+	// isQuotaFull refuses every new version.
+	isQuotaFull bool
 }
 
 type fakeUser struct {
@@ -199,8 +201,12 @@ func (p *process) ReadRecords(_ context.Context, names ...string) (entries []Ent
 func (p *process) Commit(_ context.Context, writes ...Write) error {
 	return p.runStep("store.commit", func() error {
 		for _, write := range writes {
-			if old := p.state.records[write.Name]; write.Value != nil && old.Version != write.ExpectedVersion {
+			isConditional := write.Value != nil || write.ExpectedVersion != 0
+			if isConditional && p.state.records[write.Name].Version != write.ExpectedVersion {
 				return client.ErrConflict
+			}
+			if write.Value != nil && p.state.isQuotaFull {
+				return client.ErrQuotaExceeded
 			}
 		}
 		p.state.sequence++

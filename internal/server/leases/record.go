@@ -6,8 +6,8 @@
 //	leases/USERNAME    a Lease
 //
 // Three orders keep a user from outliving its lease, wherever a process stops. A lease is saved before its user is
-// created. It is marked as ended before its user is dropped, and removed only afterwards. The creation holds a lock in
-// the database from before the save, and a drop waits for that lock.
+// created. It is marked as ended before its user is dropped, and, unless the quota is full, removed only afterwards.
+// The creation holds a lock in the database from before the save, and a drop waits for that lock.
 package leases
 
 import (
@@ -110,6 +110,8 @@ type Lease struct {
 	IsEnded bool `json:"is_ended,omitzero"`
 	// RevocationStatements are the role's, which may be deleted before the lease ends.
 	RevocationStatements []string `json:"revocation_statements,omitempty"`
+	// IsPurged reports that a full quota has replaced the mark by a purge, so no record shows the pending drop.
+	IsPurged bool `json:"-"`
 
 	version uint64
 }

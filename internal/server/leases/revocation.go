@@ -19,20 +19,36 @@ const maxBatchLength = 64
 func (m *Manager) markLeases(ctx context.Context, usernames []string, shouldEnd func(*Lease) bool) ([]*Lease, error) {
 	for {
 		found, err := m.readLeases(ctx, usernames...)
-		var writes []Write
+		var ending []*Lease
 		for _, lease := range found {
 			if lease != nil && !lease.IsEnded && shouldEnd(lease) {
 				lease.IsEnded = true
-				writes = append(writes, lease.buildWrite())
+				ending = append(ending, lease)
 			}
 		}
-		if len(writes) > 0 {
-			err = m.store.Commit(ctx, writes...)
+		if len(ending) > 0 {
+			err = m.saveMarks(ctx, ending)
 		}
 		if !errors.Is(err, client.ErrConflict) {
 			return found, err
 		}
 	}
+}
+
+// saveMarks saves the records of ended leases, or purges them if the storage quota has no room for a new version. A
+// purge also refuses every renewal, and the sweep finds a user whose drop then fails.
+func (m *Manager) saveMarks(ctx context.Context, ended []*Lease) error {
+	writes := make([]Write, len(ended))
+	for index, lease := range ended {
+		writes[index] = lease.buildWrite()
+	}
+	if err := m.store.Commit(ctx, writes...); !errors.Is(err, client.ErrQuotaExceeded) {
+		return err
+	}
+	for index, lease := range ended {
+		writes[index].Value, lease.IsPurged = nil, true
+	}
+	return m.store.Commit(ctx, writes...)
 }
 
 // MarkEnded saves the revocation of the leases of usernames, and returns those that exist. A reaper drops the users.

@@ -17,7 +17,8 @@ type Entry struct {
 	Err     error
 }
 
-// Write saves Value if the record has ExpectedVersion. With a nil Value, it purges the record in any version.
+// Write saves Value if the record has ExpectedVersion. With a nil Value, it purges the record, for an
+// ExpectedVersion of 0 in any version.
 type Write struct {
 	Name            string
 	Value           []byte
@@ -65,8 +66,13 @@ func (s sessionStore) Commit(ctx context.Context, writes ...Write) error {
 	defer cancel()
 	operations := make([]client.Operation, len(writes))
 	for index, write := range writes {
-		if operations[index] = client.NewPurge(s.root + write.Name); write.Value != nil {
-			operations[index] = client.NewPut(s.root+write.Name, write.Value).WithExpectedVersion(write.ExpectedVersion)
+		switch key := s.root + write.Name; {
+		case write.Value != nil:
+			operations[index] = client.NewPut(key, write.Value).WithExpectedVersion(write.ExpectedVersion)
+		case write.ExpectedVersion != 0:
+			operations[index] = client.NewPurge(key).WithExpectedVersion(write.ExpectedVersion)
+		default:
+			operations[index] = client.NewPurge(key)
 		}
 	}
 	_, err := s.session.Commit(ctx, operations...)

@@ -236,7 +236,7 @@ func (w *worker) updateCopy(username string, lease *Lease) {
 	delete(w.orphans, username)
 	w.recordMutex.Lock()
 	defer w.recordMutex.Unlock()
-	if known := w.leases[username]; lease == nil {
+	if known := w.leases[username]; lease == nil || lease.IsPurged {
 		delete(w.leases, username)
 	} else if known == nil || known.version <= lease.version {
 		w.leases[username] = lease
