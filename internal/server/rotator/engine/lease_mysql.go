@@ -137,11 +137,12 @@ func (e *mySQLLeaseEngine) DropUser(ctx context.Context, username string, statem
 	return session.dropUser(ctx, username, statements)
 }
 
-// dropUser drops every account of username, and then ends its sessions, which keep their privileges.
+// dropUser drops every account of username, and then ends its sessions, which keep their privileges. It also ends
+// them first, because their locks, such as that of FLUSH TABLES WITH READ LOCK, can block the drop.
 func (s *mySQLSession) dropUser(ctx context.Context, username string, statements []string) error {
 	accounts, err := s.listAccounts(ctx, username)
 	if err == nil {
-		var statementErr error
+		_, statementErr := s.killSessions(ctx, username)
 		for index, statement := range statements {
 			if err := s.executeStatements(ctx, fillTemplates(statement, username, "", time.Time{})); err != nil {
 				statementErr = errors.Join(statementErr, fmt.Errorf("revocation_statements[%d]: %w", index, err))
@@ -154,18 +155,27 @@ func (s *mySQLSession) dropUser(ctx context.Context, username string, statements
 		return err
 	}
 	for {
-		ids, err := queryColumn[uint64](ctx, s, "SELECT ID FROM information_schema.PROCESSLIST WHERE USER = ?", username)
-		if err != nil || len(ids) == 0 {
-			return err
+		sessionCount, err := s.killSessions(ctx, username)
+		if err != nil {
+			return fmt.Errorf("the user is dropped, but a session may remain: %w", err)
 		}
-		for _, id := range ids {
-			_, err := s.ExecContext(ctx, "KILL CONNECTION ?", id)
-			if err != nil && !errors.Is(err, &mysql.MySQLError{Number: mySQLUnknownThread}) {
-				return fmt.Errorf("the user is dropped, but its session %d remains: %w", id, err)
-			}
+		if sessionCount == 0 {
+			return nil
 		}
 		retry.SleepFor(ctx, sessionPollInterval)
 	}
+}
+
+// killSessions signals each session of username, without waiting for its end.
+func (s *mySQLSession) killSessions(ctx context.Context, username string) (sessionCount int, _ error) {
+	ids, err := queryColumn[uint64](ctx, s, "SELECT ID FROM information_schema.PROCESSLIST WHERE USER = ?", username)
+	for _, id := range ids {
+		_, err := s.ExecContext(ctx, "KILL CONNECTION ?", id)
+		if err != nil && !errors.Is(err, &mysql.MySQLError{Number: mySQLUnknownThread}) {
+			return 0, fmt.Errorf("KILL CONNECTION %d: %w", id, err)
+		}
+	}
+	return len(ids), err
 }
 
 // ListUsers includes a dropped user that still has a session.

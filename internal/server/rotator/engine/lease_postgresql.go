@@ -170,12 +170,29 @@ func (r *postgreSQLRole) endSessions(ctx context.Context) error {
 	}
 }
 
+// grantToAdministrator makes the administrator a member of the role. PostgreSQL refuses a cycle, so it first revokes
+// the memberships by which the role is a member of the administrator.
+func (r *postgreSQLRole) grantToAdministrator(ctx context.Context) error {
+	rows, _ := r.connection.Query(ctx, `SELECT roleid::pg_catalog.regrole::text FROM pg_catalog.pg_auth_members
+WHERE member = $1 AND pg_catalog.pg_has_role(roleid, CURRENT_USER, 'MEMBER')`, r.id)
+	quotedParents, err := pgx.CollectRows(rows, pgx.RowTo[string]) // It returns the query's error too.
+	if err != nil {
+		return err
+	}
+	quotedName := pgx.Identifier{r.name}.Sanitize()
+	statement := "GRANT " + quotedName + " TO CURRENT_USER"
+	if len(quotedParents) > 0 {
+		statement = "REVOKE " + strings.Join(quotedParents, ", ") + " FROM " + quotedName + "; " + statement
+	}
+	return executeStatement(ctx, r.connection, statement)
+}
+
 // dropRole disables the role first, so that it is unusable even if objects prevent its drop.
 func (r *postgreSQLRole) dropRole(ctx context.Context, statements []string) error {
 	quotedName := pgx.Identifier{r.name}.Sanitize()
 	var statementErr error
 	if !r.isInherited {
-		statementErr = executeStatement(ctx, r.connection, "GRANT "+quotedName+" TO CURRENT_USER")
+		statementErr = r.grantToAdministrator(ctx)
 	}
 	// A session can lock its own role's row, by an open transaction that changes its password.
 	disabling := "ALTER ROLE " + quotedName + " NOLOGIN PASSWORD NULL"
