@@ -39,6 +39,7 @@ type fakeStore struct {
 type fakeUser struct {
 	password   string
 	expiryTime time.Time
+	isDisabled bool
 }
 
 // fakeServer is one database. Its CreateUser has two steps, like MySQL's statements.
@@ -315,6 +316,16 @@ func (e *fakeEngine) DropUser(ctx context.Context, username string, _ []string) 
 			return fmt.Errorf("%w: the role owns objects", errInjected)
 		}
 		delete(e.server.users, username)
+		return nil
+	})
+}
+
+func (e *fakeEngine) DisableUser(_ context.Context, username string) error {
+	return e.runStep("disable", func() error {
+		if user, exists := e.server.users[username]; exists {
+			user.isDisabled = true
+			e.server.users[username] = user
+		}
 		return nil
 	})
 }

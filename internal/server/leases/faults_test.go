@@ -276,3 +276,32 @@ func TestRestoreEndsEveryLeaseOnceOldClusterIsGone(t *testing.T) {
 		require.Equal(t, 1, w.countRecords(restoredStore))
 	})
 }
+
+func TestBlockedDropsLeaveNoEndedUserEnabled(t *testing.T) {
+	runWorld(t, func(t *testing.T, w *world) {
+		agent := w.newProcess(w.store, nil)
+		for range 20 {
+			agent.issueLease(t)
+		}
+		advanceTime(testRequest.Role.DefaultTTL.Duration)
+		active := agent.issueLease(t).Lease.Username
+		w.newProcess(w.store, func(step string, _ bool) error {
+			if step == "main.drop" {
+				time.Sleep(databaseTimeout)
+				return errInjected
+			}
+			return nil
+		}).startReaper()
+		advanceTime(databaseTimeout + dropDeadline)
+		var enabled []string
+		w.update(func() {
+			for username, user := range w.servers["main"].users {
+				if !user.isDisabled {
+					enabled = append(enabled, username)
+				}
+			}
+		})
+		require.Contains(t, enabled, active)
+		require.Len(t, enabled, 2) // The fake's blocked drop disables nothing, unlike a real one.
+	})
+}

@@ -3,6 +3,7 @@ package leases
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -189,15 +190,15 @@ func (w *worker) dropBatch(ctx context.Context, usernames []string) error {
 	var dropErr error
 	startTime := w.getTime()
 	for index, username := range usernames {
-		lease, isOrphan := found[index], w.orphans[username]
 		if w.getTime().Sub(startTime) >= maxBatchDuration {
+			if dropErr != nil {
+				dropErr = errors.Join(dropErr, w.disableUsers(ctx, d, usernames[index:], found[index:]))
+			}
 			break
 		}
-		if lease == nil && isOrphan {
-			lease = &Lease{Username: username, Connection: w.connection, IsEnded: true}
-		}
-		if lease != nil && lease.IsEnded && lease.Connection == w.connection {
-			if err := w.attemptDrop(ctx, d, lease); err != nil {
+		lease := found[index]
+		if w.needsDrop(username, lease) {
+			if err := w.attemptDrop(ctx, d, cmp.Or(lease, &Lease{Username: username})); err != nil {
 				dropErr = fmt.Errorf("username=%s: %w", username, err)
 				continue
 			}
@@ -216,6 +217,28 @@ func (w *worker) dropBatch(ctx context.Context, usernames []string) error {
 		}
 	}
 	return cmp.Or(dropErr, err)
+}
+
+// needsDrop reports whether username is an orphan, or has an ended lease of this connection. lease is its record or
+// nil.
+func (w *worker) needsDrop(username string, lease *Lease) bool {
+	if lease == nil {
+		return w.orphans[username]
+	}
+	return lease.IsEnded && lease.Connection == w.connection
+}
+
+// disableUsers disables the rest of a batch after a slow, failed drop. The lock that has blocked one drop can block
+// each of them for databaseTimeout, during which the remaining users would keep their sessions.
+func (w *worker) disableUsers(ctx context.Context, d *database, usernames []string, found []*Lease) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, databaseTimeout)
+	defer cancel()
+	for index, username := range usernames {
+		if w.needsDrop(username, found[index]) && ctx.Err() == nil {
+			err = cmp.Or(d.DisableUser(ctx, username), err)
+		}
+	}
+	return err
 }
 
 // attemptDrop delays the next attempt for the user after a failure, so that it does not hold up the others.

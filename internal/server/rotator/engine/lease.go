@@ -29,6 +29,9 @@ type LeaseEngine interface {
 	// DropUser returns nil once the user and its sessions are gone, and no UserLock that was opened before the call
 	// can create it. It runs statements before the drop, and reports their error only if the drop fails too.
 	DropUser(ctx context.Context, username string, statements []string) error
+	// DisableUser is the part of DropUser that waits for no other user's lock. It ends the user's sessions, and in
+	// PostgreSQL also its logins.
+	DisableUser(ctx context.Context, username string) error
 	// ListUsers returns the users whose names start with LeaseUserPrefix.
 	ListUsers(ctx context.Context) ([]string, error)
 	// Announce keeps a connection that shows name to IsAnnounced, until Withdraw or for leaseIdleSeconds.

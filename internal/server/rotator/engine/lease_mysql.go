@@ -137,6 +137,16 @@ func (e *mySQLLeaseEngine) DropUser(ctx context.Context, username string, statem
 	return session.dropUser(ctx, username, statements)
 }
 
+func (e *mySQLLeaseEngine) DisableUser(ctx context.Context, username string) error {
+	session, err := e.openLeaseSession(ctx)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	_, err = session.killSessions(ctx, username)
+	return err
+}
+
 // dropUser drops every account of username, and then ends its sessions, which keep their privileges. It also ends
 // them first, because their locks, such as that of FLUSH TABLES WITH READ LOCK, can block the drop.
 func (s *mySQLSession) dropUser(ctx context.Context, username string, statements []string) error {

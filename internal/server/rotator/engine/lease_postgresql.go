@@ -123,25 +123,37 @@ func (e *postgreSQLLeaseEngine) DropUser(ctx context.Context, username string, s
 	}
 	defer connection.Release()
 	role := postgreSQLRole{connection: connection, name: username}
-	findRole := func() error {
-		return connection.QueryRow(ctx, `SELECT oid, pg_catalog.pg_has_role(oid, 'USAGE')
-FROM pg_catalog.pg_roles WHERE rolname = $1`, username).Scan(&role.id, &role.isInherited)
-	}
-	if err = findRole(); errors.Is(err, pgx.ErrNoRows) {
+	if err = role.findRole(ctx); errors.Is(err, pgx.ErrNoRows) {
 		if _, err = connection.Exec(ctx, buildAdvisoryLockQuery(username)); err == nil {
-			err = findRole()
+			err = role.findRole(ctx)
 		}
 	}
 	if err == nil {
 		err = role.dropRole(ctx, statements)
 	}
-	if err != nil && !errors.Is(err, pgx.ErrNoRows) && errors.Is(findRole(), pgx.ErrNoRows) && role.id != 0 {
+	if err != nil && !errors.Is(err, pgx.ErrNoRows) && errors.Is(role.findRole(ctx), pgx.ErrNoRows) && role.id != 0 {
 		return role.endSessions(ctx) // A concurrent drop has succeeded.
 	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
 	}
 	return err
+}
+
+func (e *postgreSQLLeaseEngine) DisableUser(ctx context.Context, username string) error {
+	connection, err := e.acquireConnection(ctx)
+	if err != nil {
+		return err
+	}
+	defer connection.Release()
+	role := postgreSQLRole{connection: connection, name: username}
+	switch err := role.findRole(ctx); {
+	case errors.Is(err, pgx.ErrNoRows):
+		return nil
+	case err != nil:
+		return err
+	}
+	return role.disableRole(ctx, role.grantToAdministrator(ctx))
 }
 
 // postgreSQLRole is the user of a lease, and an administrator's connection.
@@ -152,6 +164,12 @@ type postgreSQLRole struct {
 	// isInherited reports that the administrator has the role's privileges, as it needs to end the role's sessions
 	// and to revoke its privileges.
 	isInherited bool
+}
+
+// findRole sets id and isInherited, or returns pgx.ErrNoRows.
+func (r *postgreSQLRole) findRole(ctx context.Context) error {
+	return r.connection.QueryRow(ctx, `SELECT oid, pg_catalog.pg_has_role(oid, 'USAGE')
+FROM pg_catalog.pg_roles WHERE rolname = $1`, r.name).Scan(&r.id, &r.isInherited)
 }
 
 func (r *postgreSQLRole) buildTerminationQuery() string {
@@ -173,6 +191,9 @@ func (r *postgreSQLRole) endSessions(ctx context.Context) error {
 // grantToAdministrator makes the administrator a member of the role. PostgreSQL refuses a cycle, so it first revokes
 // the memberships by which the role is a member of the administrator.
 func (r *postgreSQLRole) grantToAdministrator(ctx context.Context) error {
+	if r.isInherited {
+		return nil
+	}
 	rows, _ := r.connection.Query(ctx, `SELECT roleid::pg_catalog.regrole::text FROM pg_catalog.pg_auth_members
 WHERE member = $1 AND pg_catalog.pg_has_role(roleid, CURRENT_USER, 'MEMBER')`, r.id)
 	quotedParents, err := pgx.CollectRows(rows, pgx.RowTo[string]) // It returns the query's error too.
@@ -187,19 +208,22 @@ WHERE member = $1 AND pg_catalog.pg_has_role(roleid, CURRENT_USER, 'MEMBER')`, r
 	return executeStatement(ctx, r.connection, statement)
 }
 
+// disableRole ends the role's logins and sessions. If it fails, its error includes grantErr, the result of
+// grantToAdministrator.
+func (r *postgreSQLRole) disableRole(ctx context.Context, grantErr error) error {
+	// A session can lock its own role's row, by an open transaction that changes its password.
+	disabling := "ALTER ROLE " + pgx.Identifier{r.name}.Sanitize() + " NOLOGIN PASSWORD NULL"
+	if err := executeStatement(ctx, r.connection, r.buildTerminationQuery()+"; "+disabling); err != nil {
+		return errors.Join(err, grantErr, executeStatement(ctx, r.connection, disabling))
+	}
+	return r.endSessions(ctx)
+}
+
 // dropRole disables the role first, so that it is unusable even if objects prevent its drop.
 func (r *postgreSQLRole) dropRole(ctx context.Context, statements []string) error {
 	quotedName := pgx.Identifier{r.name}.Sanitize()
-	var statementErr error
-	if !r.isInherited {
-		statementErr = r.grantToAdministrator(ctx)
-	}
-	// A session can lock its own role's row, by an open transaction that changes its password.
-	disabling := "ALTER ROLE " + quotedName + " NOLOGIN PASSWORD NULL"
-	if err := executeStatement(ctx, r.connection, r.buildTerminationQuery()+"; "+disabling); err != nil {
-		return errors.Join(err, statementErr, executeStatement(ctx, r.connection, disabling))
-	}
-	if err := r.endSessions(ctx); err != nil {
+	statementErr := r.grantToAdministrator(ctx)
+	if err := r.disableRole(ctx, statementErr); err != nil {
 		return err
 	}
 	for index, statement := range statements {

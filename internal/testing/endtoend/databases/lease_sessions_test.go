@@ -69,3 +69,14 @@ func (l *leaseFixture) testSessionInStoredRoutine(t *testing.T) {
 	_, err := l.superuser.ExecContext(t.Context(), fmt.Sprintf("KILL CONNECTION %d", sessionID))
 	require.NoError(t, err)
 }
+
+func (l *leaseFixture) testDisableUser(t *testing.T) {
+	created, e := l.issueWithoutAgent(t), l.openEngine(t)
+	session := l.openSession(t, created)
+	require.NoError(t, e.DisableUser(endtoend.NewContext(t), created.Username))
+	waitForSessionEnd(t, session)
+	if l.server.engine == config.EnginePostgreSQL {
+		require.Error(t, l.server.logIn(t.Context(), created.Value))
+	}
+	require.NoError(t, e.DisableUser(endtoend.NewContext(t), "hp_absent"))
+}

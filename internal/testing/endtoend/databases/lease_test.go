@@ -188,6 +188,7 @@ func TestLeases(t *testing.T) {
 			t.Parallel() // The subtests mostly wait for a reaper.
 			t.Run("WithAgent", l.testWithAgent)
 			t.Run("SlowCreation", l.testSlowCreation)
+			t.Run("DisableUser", l.testDisableUser)
 			t.Run("Announcement", l.testAnnouncement)
 			t.Run("RotatorDropsUsers", l.testRotatorDropsUsers)
 			logs := l.server.readLogs(t)
