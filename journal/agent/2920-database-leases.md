@@ -57,6 +57,12 @@ A reaper has one connection per database, and pauses after each batch for as lon
 
 The drops took 272 s. No call waits for the reaper's connection, but all share the two cores with the server that drops. One run cannot separate that from the machine's load.
 A longer pause would lower the effect, and lengthen the time for which MySQL's users outlive their leases.
+A run with MariaDB was stopped after 520 s in all, while the drops were in progress, so it has no figures for them.
+
+## Checks
+
+The six database checks with Vault's CLI and Vault Agent pass. Eight mutations of the worker, the manager and the revocation each fail a test on the fake engine.
+After a real restore of four companies, the agent dropped a user from before the backup and one from after it in 16 s, and kept a new one.
 
 ## Mistakes
 
