@@ -37,3 +37,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2800-a-replica-s-time-is-not-halved](2800-a-replica-s-time-is-not-halved.md) | A row takes a fifth less; the harness's replicas had never prefetched the state, and erasure dropped stored digests |
 | [2842-what-a-host-costs](2842-what-a-host-costs.md) | A generator's CPU time is mostly wake-ups and cold caches; a fifth less, and why one processor was rejected |
 | [2971-figures-before-the-manual-was-shortened](2971-figures-before-the-manual-was-shortened.md) | The comparisons with v0.3.0, the side runs, and the benchmarks of links, event loops and storage |
+| [2411-faults-at-a-load-that-is-carried](2411-faults-at-a-load-that-is-carried.md) | The full fleet at the full and at half the load, and each fault at half |
