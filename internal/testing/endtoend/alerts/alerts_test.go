@@ -203,7 +203,7 @@ func TestStarvedMembersOfTheQuorum(t *testing.T) {
 	f.startWorker(100*time.Millisecond, func(context.Context) error {
 		f.PauseReplicas(4, 5, 6)
 		defer f.ResumeReplicas(4, 5, 6)
-		time.Sleep(400 * time.Millisecond)
+		time.Sleep(700 * time.Millisecond) // With a period of 500 ms, each read would arrive as the replicas resume.
 		return nil
 	})
 	f.allowedAlerts = []string{"SlowWrites", "MemberSlow org5", "MemberSlow org6", "MemberSlow org7"}
