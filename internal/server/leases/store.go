@@ -64,15 +64,20 @@ func (s sessionStore) ReadRecords(ctx context.Context, names ...string) ([]Entry
 func (s sessionStore) Commit(ctx context.Context, writes ...Write) error {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
-	operations := make([]client.Operation, len(writes))
-	for index, write := range writes {
-		switch key := s.root + write.Name; {
-		case write.Value != nil:
-			operations[index] = client.NewPut(key, write.Value).WithExpectedVersion(write.ExpectedVersion)
-		case write.ExpectedVersion != 0:
-			operations[index] = client.NewPurge(key).WithExpectedVersion(write.ExpectedVersion)
-		default:
-			operations[index] = client.NewPurge(key)
+	var operations []client.Operation
+	for _, write := range writes {
+		key := s.root + write.Name
+		operation := client.NewPurge(key)
+		if write.Value != nil {
+			operation = client.NewPut(key, write.Value)
+		}
+		if write.Value != nil || write.ExpectedVersion != 0 {
+			operation = operation.WithExpectedVersion(write.ExpectedVersion)
+		}
+		operations = append(operations, operation)
+		// A rollback to a lease's earlier version would undo a revocation whose drop is pending.
+		if strings.HasPrefix(write.Name, leasePrefix) && write.Value != nil && write.ExpectedVersion != 0 {
+			operations = append(operations, client.NewDestroy(key, write.ExpectedVersion))
 		}
 	}
 	_, err := s.session.Commit(ctx, operations...)

@@ -406,6 +406,9 @@ func (l *leaseFixture) testUserWithoutLease(t *testing.T) {
 
 func (l *leaseFixture) testDatabaseCrash(t *testing.T) {
 	created := l.createLease(t, l.operator, "billing")
+	key := l.namespace + "-keys/leases/" + created.Username
+	activeRecord, err := l.session.Get(endtoend.NewContext(t), key)
+	require.NoError(t, err)
 	l.server.crashProcess(t)
 	l.operator.Require(t, 503, "GET", "database/creds/billing", "")
 	require.Contains(
@@ -414,6 +417,8 @@ func (l *leaseFixture) testDatabaseCrash(t *testing.T) {
 		"saved",
 	)
 	l.operator.Require(t, 202, "PUT", "sys/leases/revoke", created.buildBody(`,"sync":false`))
+	rollback := l.RunCommand(0, "kv", "rollback", key, "--version", fmt.Sprint(activeRecord.Version))
+	require.NotZero(t, rollback.ExitStatus, "a rollback has undone the revocation")
 	require.NoError(t, l.server.process.Start())
 	l.waitForDrop(t, created.Username)
 }
