@@ -73,3 +73,4 @@ The Vault API and its tokens. [The main index](../README.md) lists the key decis
 | [2960-test-of-transit](2960-test-of-transit.md) | A test of transit and certificates: both systems rotated an imported key, and three smaller bugs |
 | [2960-test-of-transit](2960-test-of-transit.md) | A test of transit: both systems rotated an imported key, and three smaller bugs |
 | [2920-database-leases](2920-database-leases.md) | The order of steps, the locks and the names that keep a database user from outliving its lease |
+| [2980-test-of-database-leases](2980-test-of-database-leases.md) | A test of database leases: a full quota, locks, memberships and a rollback let users outlive their leases |
