@@ -206,7 +206,10 @@ func TestStarvedMembersOfTheQuorum(t *testing.T) {
 		time.Sleep(700 * time.Millisecond) // With a period of 500 ms, each read would arrive as the replicas resume.
 		return nil
 	})
-	f.allowedAlerts = []string{"SlowWrites", "MemberSlow org5", "MemberSlow org6", "MemberSlow org7"}
+	// No primary can commit during a pause.
+	f.allowedAlerts = []string{
+		"FrequentViewChanges", "SlowWrites", "MemberSlow org5", "MemberSlow org6", "MemberSlow org7",
+	}
 	f.waitForAlerts("SlowReads")
 }
 
