@@ -26,7 +26,8 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 	}
 	hasStarted, isFirstCluster, keptCredential := false, true, i.acceptedCredential.Load()
 	return i.runForEachCluster(ctx, file, func(ctx context.Context) error {
-		if !isFirstCluster { // A restore may change the addresses in the file.
+		isRestored := !isFirstCluster
+		if isRestored { // A restore may change the addresses in the file.
 			ctx = config.WithLoadedClient(ctx, nil)
 		}
 		isFirstCluster = false
@@ -45,12 +46,18 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 				hasStarted, isOpened = true, true
 				if file.GetLoginFile() == "" { // The session itself reads that file at each login.
 					i.acceptedCredential.Store(&content)
-					go i.followCredentialFile(ctx, session, file.CredentialFile, content)
+					followContext, stopFollowing := context.WithCancel(ctx)
+					defer stopFollowing()
+					go i.followCredentialFile(followContext, session, file.CredentialFile, content)
 				} else {
 					i.loginSession = session
 				}
 				return action(ctx, session, call)
 			})
+			// A restored cluster can refuse the previous credential before the next poll has found its replacement.
+			if isRestored && isOpened && errors.Is(err, client.ErrDenied) && isCredentialReplaced(file, content) {
+				continue
+			}
 			isRetriable := hasStarted || i.retriesFirstLogin && (errors.Is(err, context.DeadlineExceeded) || errors.Is(err, client.ErrHistoryChanged) || ctx.Err() != nil)
 			if isOpened || !isRetriable || errors.Is(err, client.ErrDenied) && !errors.Is(err, issuerapi.ErrEmptyJWT) {
 				return err
@@ -66,6 +73,11 @@ func (i *invocation) runLongSession(ctx context.Context, action sessionAction) e
 			}
 		}
 	})
+}
+
+func isCredentialReplaced(file *config.Client, loadedContent []byte) bool {
+	content, err := config.ReadFile(file.CredentialFile)
+	return file.GetLoginFile() == "" && err == nil && !bytes.Equal(content, loadedContent)
 }
 
 // pollFile calls onChange whenever the content of path differs from the last that onChange accepted, until

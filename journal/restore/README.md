@@ -91,3 +91,4 @@ Backups, and rebuilding a cluster from them. [The main index](../README.md) list
 | [2740-a-restore-returns-no-access](2740-a-restore-returns-no-access.md) | A restore returns data and no access |
 | [2741-successors-of-the-tests-of-withdrawals](2741-successors-of-the-tests-of-withdrawals.md) | Successors of the tests of withdrawals |
 | [2790-test-of-the-restore-without-access](2790-test-of-the-restore-without-access.md) | A test of the restore that returns no access |
+| [2412-a-refusal-overtook-the-new-credential](2412-a-refusal-overtook-the-new-credential.md) | A running command exited after a restore, although its credential had been replaced |

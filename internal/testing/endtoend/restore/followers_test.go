@@ -54,7 +54,7 @@ func (f *followers) waitForMatch(name, pattern string) (match string) {
 	endtoend.WaitUntil(f.t, func() error {
 		content, _ := os.ReadFile(f.getPath("%s", name)) // A missing file does not match.
 		if match = regexp.MustCompile(pattern).FindString(string(content)); match == "" {
-			return fmt.Errorf("expected %q in %s: %q", pattern, name, content)
+			return fmt.Errorf("expected %q in %s, which ends with %q", pattern, name, content[max(0, len(content)-4096):])
 		}
 		return nil
 	})
