@@ -135,7 +135,7 @@ test-migration: $(PEER_DIRECTORY)/vault/bin/vault
 # Needs jq, micromamba, Debian's servers and PgBouncer, and as root setpriv. The tests start their own servers.
 # The current PostgreSQL runs as another user, who may be unable to read the work tree, so its directory is temporary.
 DATABASE_SERVERS ?= postgresql,mariadb,mysql,redis
-DATABASE_TEST = PATH="$$PATH:$(lastword /usr/bin $(wildcard /usr/lib/postgresql/*/bin)):/usr/sbin" go test -count=1 ./internal/testing/endtoend/databases
+DATABASE_TEST = PATH="$$PATH:$(lastword /usr/bin $(wildcard /usr/lib/postgresql/*/bin)):/usr/sbin" go test -count=1 -timeout 30m ./internal/testing/endtoend/databases
 .PHONY: test-databases bench-rotator
 test-databases:
 	set -e; directory=$$(mktemp -d); trap 'rm -rf "$$directory"' EXIT; chmod a+rx "$$directory"; \

@@ -420,6 +420,7 @@ func (l *leaseFixture) testDatabaseCrash(t *testing.T) {
 	rollback := l.RunCommand(0, "kv", "rollback", key, "--version", fmt.Sprint(activeRecord.Version))
 	require.NotZero(t, rollback.ExitStatus, "a rollback has undone the revocation")
 	require.NoError(t, l.server.process.Start())
+	endtoend.WaitUntil(t, func() error { return l.server.logIn(t.Context(), superuser) })
 	l.waitForDrop(t, created.Username)
 }
 
