@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -63,4 +64,20 @@ func TestTombstoneUsageReturnsToZero(t *testing.T) {
 	require.Positive(t, f.getTombstoneBytes())
 	f.advanceTime(time.Hour)
 	require.Zero(t, f.getTombstoneBytes())
+}
+
+func TestTombstonesAreBoundedByQuotaUnderProtocolVersion1(t *testing.T) {
+	f := newGovernanceFixture(t, 4)
+	f.setMaxBytes(1 << 20)
+	f.rules = rules.Base
+	code := wire.Code_CODE_OK
+	maxPurgeCount := minTombstoneQuota/computeRecordBytes(formatLongKey(0)) + 2*purgeBatchSize
+	for first := 0; first < maxPurgeCount && code == wire.Code_CODE_OK; first += purgeBatchSize {
+		f.advanceTime(time.Second)
+		code = f.putAndPurgeBatch(first, maxPurgeCount)
+	}
+	require.Contains(t, []wire.Code{wire.Code_CODE_OK, wire.Code_CODE_QUOTA_EXCEEDED}, code)
+	knownbugtest.ExpectFailure(t, `expected: 40 actual : 1$`, func(t require.TestingT) {
+		require.Equal(t, wire.Code_CODE_QUOTA_EXCEEDED, code)
+	})
 }

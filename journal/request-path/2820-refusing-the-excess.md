@@ -55,6 +55,7 @@ From 8 hosts, a second run had 82 / 5 and 86%. It saved about 3,400 writes a sec
 
 ## What remains
 
+- `TestF2OverloadCausesFewMessagesAndEndsWithItsCause` was loosened for this change: it allowed any number of refusals, and its bound of 41 ms began 1.2 s later. [2990](../testing/2990-assertions-that-had-been-loosened.md) bounds both, and the delay is known issue 171.
 - T12 has not been measured on a quiet machine.
 - The operations that were sent and refused still end as timeouts: 14 to 15% of the errors above.
 - If only consensus is the limit, members report no load, so a copy through an idle standby can win. With narrow links between replicas, earlier versions of this change moved up to two of 98 hosts.

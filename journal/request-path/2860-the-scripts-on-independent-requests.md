@@ -23,7 +23,7 @@ All 425 tests ran once with the tag, each in a process of its own. Three of them
 | Seed 10,000,001,379, after those fixes had changed its schedule: no receipt in 28 s | Beside a gateway that ends every request, periodic probes were always the newest batch, and took the budget. Each expired before its copy had failed, so a silent standby stayed | A probe awaits its race, and is repeated only for free. The script takes 1.4 s instead of 5.3 s |
 | Three of seven replicas with a damaged checkpoint halted the cluster. **Streams have this bug too** | They first asked each other for it. Suspended execution counts as disk latency, which raised a part's timeout to 80 s, and so that of the transfer to 320 s. On streams the transfer had stalled just before that | Such a transfer has the timeout of a repair, until one has stalled |
 | A changing key is unreadable beside a needed member whose answers take 2.2 s | Nothing renews the floors, as [1724](1724-renewed-floors.md) does | Known issue 165. The gateway does not know the others' current block |
-| 19 of 20 hosts dial if all gateways are late for a second | Every copy fails at the same time | Since fixed by a random delay |
+| 19 of 20 hosts dial if all gateways are late for a second | Every copy fails at the same time | A fixed 550 ms for the first copy covers only the tested delay ([2821](2821-standbys-and-slow-links.md)). Known issue 172 |
 | A host needs 2.04 s to pass its silent company, and a new one 2.4 s. Streams need under 2 s, and a new host's call under 1 s | It tries one standby per second | Known issue 167 |
 
 The first model of a host's link moved a connection's upload to the back whenever it sent a probe. That made puts at 8 and 16 KiB/s fail with a standby too, which was the model's fault.
@@ -32,13 +32,15 @@ The first model of a host's link moved a connection's upload to the back wheneve
 
 | Test | Why it failed with the tag | Change |
 |---|---|---|
-| `TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled` | The replica's earlier command was still in its queue, and overtook the new one. That also happens on streams, in 3 of 6 other seeds. The protocol allows it, and then replaces the pair at once | The earlier command stays lost |
+| `TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled` | The replica's earlier command was still in its queue, and overtook the new one. That also happens on streams, in 3 of 6 other seeds. The protocol allows it, and then replaces the pair at once | The earlier command stayed lost. [2990](../testing/2990-assertions-that-had-been-loosened.md) restores the case |
 | `TestLostAndOldDisksRecoverBySnapshot` | It counted the notices one sync before the last | It waits for 20 ms |
 | `TestV1SkippedViewsDoNotIncreaseTimeout` | The paused members had been silent for 102 ms of a timeout of 100 ms, so some replicas entered their view | They pause 20 ms earlier |
 | `TestO10MissingBodiesStopNoDeadline` | A new host's first write reaches only q members, so the primary sent the others every body | The host reads first |
 | `TestLoneSuspicionChangesNoViewAndStopsNoVote` | The random workload wrote nothing in time | It starts a put |
 | `TestViewChangeFetchesFullWindowOnSlowNetwork` | The writes of its 70 new hosts made too few blocks in one view | With the tag, they connect first, and write 12 ms apart |
-| `TestPausesOfHostAndReplicasCauseFewFailovers` | Its limit of dials counted f+1 embedded gateways, and this host rotates through all. It made 6 or 7 dials, and on streams 6 in 2 of 4 other seeds | With the tag, the limit is 9 instead of 5 |
+| `TestPausesOfHostAndReplicasCauseFewFailovers` | Its limit of dials counted f+1 embedded gateways, and this host rotates through all. It made 6 or 7 dials, and on streams 6 in 2 of 4 other seeds | With the tag, the limit became 9 instead of 5. It is now 5 again, as known issue 172 |
+| `TestThreeMembersDownAndBack` | Its assertion of no moves was skipped with the tag, although it holds | Restored |
+| `TestHostWithoutSeparateGatewaysSurvivesItsReplica` | The host also dials a standby | It requires exactly two dials with the tag |
 | `TestO9LateResponseEndsFurtherFetches` | One latency of 117 ms let a third request precede the first byte. A shorter delay of the requests was a wrong guess | The successor forbids any request once bytes have arrived |
 | `TestO9LateResponseAtMinimumRateReplacesNoPrimary` | With a third copy on the link, the put did not end in 2 minutes | Known issue 74 says so |
 | `TestR7HostThatReachesOnlyFaultCountMembersKeepsItsList` | The simulator let a blocked member's own notices pass | It drops them |

@@ -1,6 +1,6 @@
 # Successors of the scripts of streams
 
-Each script in the simulator's `streams_*_test.go` ends with that path. This table names what then tests its promise. A name without a package is the simulator's.
+Each script in the simulator's `streams_*_test.go` ends with that path. This table names what then tests its promise. A name without a package is the simulator's. The weaker bounds beside Byzantine gateways are known issue 174.
 
 | File | Promise | Successor |
 |---|---|---|

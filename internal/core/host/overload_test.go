@@ -11,6 +11,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -45,9 +46,9 @@ func TestF2OverloadCausesFewMessagesAndEndsWithItsCause(t *testing.T) {
 
 		f.refuseRequests(0)
 		f.requests = nil
-		gets = append(gets, f.startGets(getInterval, 1200*ms)...) // The throttle outlasts the last refusal (F6).
+		firstGets := f.startGets(getInterval, 1200*ms) // The throttle outlasts the last refusal (F6).
 		require.Less(t, f.requireSuccess(f.startGets(getInterval, 3*time.Second)...), 41*ms)
-		for _, get := range gets {
+		for _, get := range slices.Concat(gets, firstGets) {
 			require.True(t, get.isDone)
 		}
 		require.Positive(t, f.countRequests(func(sent sentRequest) bool {
@@ -57,9 +58,15 @@ func TestF2OverloadCausesFewMessagesAndEndsWithItsCause(t *testing.T) {
 			readCount, _ := exchange.CountReads(sent.content.Reads)
 			return readCount > 1 && !sent.IsRepetition
 		}), "the backlog must not compete with new reads")
-		f.requireSuccess(slices.DeleteFunc(gets, isRefused)...) // F6 refuses some of those that were never sent.
+		// F6 refuses some of those that were never sent.
+		require.Less(t, countRefused(gets, completionTimeout), len(gets)*45/100)
+		require.LessOrEqual(t, countRefused(firstGets, completionTimeout), len(firstGets)/2)
+		f.requireSuccess(slices.DeleteFunc(slices.Concat(gets, firstGets), isRefused)...)
 		f.requireNoGatewayChange()
 		require.EqualValues(t, 2, f.host.GetCounters().DialCount)
+		knownbugtest.ExpectFailure(t, `gets after the overload`, func(t require.TestingT) {
+			require.Equal(t, len(firstGets), countAnswered(firstGets, 41*ms-1), "gets after the overload within 41 ms")
+		})
 	}
 }
 

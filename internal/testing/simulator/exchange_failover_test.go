@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -158,8 +159,14 @@ func TestR6WatchFollowsItsKeyBesideByzantineGatewaysAndTwoByzantineMembers(t *te
 				timeout = 12 * time.Second
 			}
 			isCurrent := func() bool { return version == s.model.getLatestState().keys[1].version }
+			startTime := s.now
 			require.NoError(t, s.RunUntil(timeout, isCurrent), "R6 violated")
 			require.Positive(t, s.statistics.LieCount)
+			if lie.name == "drop_notices" {
+				knownbugtest.ExpectFailure(t, `is not less than "2s"`, func(t require.TestingT) {
+					require.Less(t, s.now-startTime, 2*time.Second)
+				})
+			}
 		})
 	}
 }

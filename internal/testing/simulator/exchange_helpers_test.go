@@ -190,6 +190,3 @@ func repairGateways(targets ...*gatewayMachine) {
 
 // embeddedGatewayDialCount is what a host without separate gateways dials: its current gateway and its standby.
 const embeddedGatewayDialCount = 2
-
-// searchedGatewayCount is how many embedded gateways a host of seven members takes as its standby in turn (F1).
-const searchedGatewayCount = 7

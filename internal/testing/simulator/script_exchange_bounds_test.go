@@ -70,8 +70,13 @@ func TestF1GatewayDelaysLargePutByOneTimeoutAtMost(t *testing.T) {
 			t.Parallel()
 			s := startExchangeCluster(t)
 			s.gateways[0].tamperItem, s.options.ValuePaddingBytes = buildItemDelay(delay, delay), 1000<<10
-			write := s.Put(0)
+			write, startTime := s.Put(0), s.now
 			require.NoError(t, s.RunUntil(limit, func() bool { return write.IsDone }))
+			if delay == time.Hour {
+				knownbugtest.ExpectFailure(t, `is not less than "3s"`, func(t require.TestingT) {
+					require.Less(t, s.now-startTime, 3*time.Second)
+				})
+			}
 		})
 	}
 }

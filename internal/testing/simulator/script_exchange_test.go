@@ -12,6 +12,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -183,6 +184,11 @@ func TestF1HostBypassesEveryKindOfByzantineGatewayBesideTwoByzantineMembers(t *t
 			measured := measureRequests(t, s, 6*time.Second)
 			require.Less(t, max(measured.longestRead, measured.longestWrite), 4*time.Second, "F1 violated")
 			require.Positive(t, s.statistics.LieCount)
+			if lie.name == "drop_writes" { // The slowest kind; spoil_tags and report_unknown_channels also exceed 2 s.
+				knownbugtest.ExpectFailure(t, `is not less than "2s"`, func(t require.TestingT) {
+					require.Less(t, measured.longestWrite, 2*time.Second)
+				})
+			}
 		})
 	}
 }

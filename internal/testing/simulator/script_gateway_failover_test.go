@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // A request is on time within the deadlines of the consortium workload.
@@ -130,9 +132,7 @@ func TestThreeMembersDownAndBack(t *testing.T) {
 		t.Logf("dial_count=%d timer_count=%d", dialCount, sender.timerCount)
 		require.Less(t, dialCount, 3*outageSeconds, "one dial per stopped member and second")
 		require.Less(t, sender.timerCount, 50*outageSeconds)
-		if !s.options.UsesExchange { // An independent request costs the same through any gateway.
-			require.Zero(t, getMoveCount(s))
-		}
+		require.Zero(t, getMoveCount(s))
 		for member := 4; member < 7; member++ {
 			s.Start(member)
 		}
@@ -182,9 +182,15 @@ func TestPausesOfHostAndReplicasCauseFewFailovers(t *testing.T) {
 	}
 	measureRequests(t, s, 20*time.Second)
 	require.Less(t, getFailoverCount(sender), uint64(7), "few of the 130 pauses fall between a probe and an echo")
-	require.LessOrEqual(t, getDialCount(sender), uint64(2+searchedGatewayCount),
-		"the separate gateways and the embedded ones that a host tries, once each")
 	require.EqualValues(t, 7, getHandshakeCount(sender))
+	checkDialCount := func(t require.TestingT) {
+		require.LessOrEqual(t, getDialCount(sender), uint64(2+3), "the separate gateways and f+1 embedded ones, once each")
+	}
+	if s.options.UsesExchange { // The host takes all embedded gateways as its standby in turn (F1).
+		knownbugtest.ExpectFailure(t, `^"[67]" is not less than or equal to "5"`, checkDialCount)
+	} else {
+		checkDialCount(t)
+	}
 }
 
 func TestOnlyGatewayThatLosesPacketDelaysReadBriefly(t *testing.T) {

@@ -34,11 +34,11 @@ func sumOverHosts(s *Simulation, getCount func(*client) uint64) (sum uint64) {
 
 func getHandshakeCount(sender *client) uint64 { return sender.path.GetStatistics().HandshakeCount }
 
-// countDialsInShortOverload has every gateway delay each direction by 250 ms, for 1 s.
-func countDialsInShortOverload(t *testing.T, hostCount int) uint64 {
+// countDialsInShortOverload has every gateway delay each direction by delay, for 1 s.
+func countDialsInShortOverload(t *testing.T, hostCount int, delay time.Duration) uint64 {
 	s := startLargeFleet(t, hostCount)
 	dialCount := sumOverHosts(s, getDialCount)
-	delayAtGateways(250*time.Millisecond, 250*time.Millisecond, s.listGateways()...)
+	delayAtGateways(delay, delay, s.listGateways()...)
 	require.NoError(t, s.RunFor(time.Second))
 	repairGateways(s.listGateways()...)
 	require.NoError(t, s.RunFor(3*time.Second))

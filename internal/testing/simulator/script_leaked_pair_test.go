@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -24,6 +26,19 @@ func copyDiskKeys(s *Simulation, member int) (isLeaked func(publicKey []byte) bo
 
 func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
 	t.Parallel()
+	require.False(t, isLeakedPairInstalled(t, true), "a command from after the revocation has installed it")
+	isInstalled := isLeakedPairInstalled(t, false)
+	if !buildinfo.UsesExchange {
+		require.False(t, isInstalled)
+		return
+	}
+	// In this schedule, the earlier command is still in the replica's queue and overtakes the new one.
+	knownbugtest.ExpectFailure(t, `^Should be false$`, func(t require.TestingT) { require.False(t, isInstalled) })
+}
+
+// isLeakedPairInstalled reports whether a member's first active key after a revocation of its interim keys was on its
+// disk before. If dropsEarlierCommands is set, no copy of a command from before that revocation arrives.
+func isLeakedPairInstalled(t *testing.T, dropsEarlierCommands bool) bool {
 	const member = 3
 	s := startCluster(t, 4)
 	var earlierCommands [][]byte
@@ -37,9 +52,8 @@ func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
 	revokeBothKeys(t, s, member)
 	require.NoError(t, s.RunFor(500*time.Millisecond))
 	stopRecording()
-	// These stay lost. TestPairThatIsInstalledAfterRevocationIsReplacedAtOnce has one that arrives.
 	dropMessages(s, func(packet Packet) bool {
-		return slices.ContainsFunc(earlierCommands, func(command []byte) bool {
+		return dropsEarlierCommands && slices.ContainsFunc(earlierCommands, func(command []byte) bool {
 			return bytes.Contains(wire.Encode(packet.Message), command)
 		})
 	})
@@ -49,8 +63,13 @@ func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
 	allowInstallation()
 	requireSavedPut(t, s, 0)
 	waitUntil(t, s, func() bool { return s.ledger.getLatestEpoch().GetActiveKey(member) != nil })
-	require.False(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)))
+	isInstalled := isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member))
+	if isInstalled {
+		require.NoError(t, s.RunFor(3*time.Second))
+		require.False(t, isLeaked(s.ledger.getLatestEpoch().GetActiveKey(member)), "the pair was not replaced")
+	}
 	require.NoError(t, s.Converge())
+	return isInstalled
 }
 
 // installLeakedPair lets member install a pair that was on its disk before a revocation. Its issuer is then down.

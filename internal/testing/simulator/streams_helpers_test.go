@@ -139,6 +139,3 @@ func repairGateways(targets ...*gatewayMachine) {
 }
 
 const embeddedGatewayDialCount = 1
-
-// searchedGatewayCount is f+1.
-const searchedGatewayCount = 3

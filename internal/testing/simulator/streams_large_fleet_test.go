@@ -85,5 +85,5 @@ func TestHostOfALargeFleetSoonUsesARepairedGateway(t *testing.T) {
 
 func TestFewHostsOfALargeFleetDialDuringAShortOverload(t *testing.T) {
 	t.Parallel()
-	require.Less(t, countDialsInShortOverload(t, 20), uint64(10))
+	require.Less(t, countDialsInShortOverload(t, 20, 250*time.Millisecond), uint64(10))
 }
