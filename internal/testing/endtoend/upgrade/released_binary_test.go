@@ -44,15 +44,20 @@ func TestReleasedClusterUpgradesUnderLoad(t *testing.T) {
 	f.requireEqualStates()
 	writes := f.load.Stop()
 	f.load = nil
+	exportArguments := []string{"kv", "export", "org1/mixed", "--format", "json"}
+	expectedExport := f.requireOutput(f.oldBinary, 0, exportArguments...)
 	for _, member := range endtoend.AllMembers {
 		if slices.Contains(earlyMembers, member) {
 			continue
 		}
 		f.installBinary(member, currentBinary)
-		// With three or four companies upgraded, each quorum has both builds. So a different answer fails a command.
-		for _, binaryPath := range []string{f.oldBinary, currentBinary} {
-			f.requireOutput(binaryPath, 0, "kv", "export", "org1/mixed", "--format", "json")
-			f.requireOutput(binaryPath, 0, "namespace", "show", "org1/mixed")
+		// With three or four companies upgraded, each quorum has both builds. So a different result fails a command.
+		for index, binaryPath := range []string{f.oldBinary, currentBinary} {
+			// A block is a write that protocol version 1 allows.
+			workload := fmt.Sprintf("blocked-%d-%d", member, index)
+			f.requireOutput(binaryPath, 0, "namespace", "block", "org1/mixed", "org2/"+workload)
+			require.Contains(t, f.requireOutput(binaryPath, 0, "namespace", "show", "org1/mixed"), workload)
+			require.JSONEq(t, expectedExport, f.requireOutput(binaryPath, 0, exportArguments...))
 		}
 	}
 	f.requireEqualStates()
@@ -61,6 +66,7 @@ func TestReleasedClusterUpgradesUnderLoad(t *testing.T) {
 		f.RequireCommand(member, "proposal", "protocol", fmt.Sprint(rules.MaxProtocolVersion))
 	}
 	f.runOperations(f.oldBinary, "upgraded")
+	f.runOperations(currentBinary, "current")
 	f.requireEqualStates()
 	endtoend.RequireSavedWrites(t, f.session, writes)
 	endtoend.RequireValue(t, f.session, releasedKey, []byte("value"))
