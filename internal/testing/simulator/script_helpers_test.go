@@ -134,12 +134,3 @@ func getAppendedRecords(s *Simulation, member int) []*wire.Record {
 
 // byzantineMember is the faulty member of a cluster of four.
 const byzantineMember = 3
-
-// putEverywhere returns once every member has executed a new version of key.
-func putEverywhere(t *testing.T, s *Simulation, key int) {
-	t.Helper()
-	sequence := requireSavedPut(t, s, key).Result.Sequence
-	waitUntil(t, s, func() bool {
-		return !slices.ContainsFunc(s.machines, func(target *machine) bool { return !s.isServing(target, sequence) })
-	})
-}

@@ -4,6 +4,7 @@ package simulator
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -147,4 +148,13 @@ func TestReadThatAwaitsLiarAsksFailedMemberAgain(t *testing.T) {
 	read := s.startRead(host, buildGet(0))
 	findConnection(t, s, host, resetMember).socket.Close()
 	require.NoError(t, s.RunUntil(3*time.Second, func() bool { return read.Result != nil }))
+}
+
+// putEverywhere returns once every member has executed a new version of key.
+func putEverywhere(t *testing.T, s *Simulation, key int) {
+	t.Helper()
+	sequence := requireSavedPut(t, s, key).Result.Sequence
+	waitUntil(t, s, func() bool {
+		return !slices.ContainsFunc(s.machines, func(target *machine) bool { return !s.isServing(target, sequence) })
+	})
 }
