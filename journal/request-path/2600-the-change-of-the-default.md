@@ -9,14 +9,18 @@ The default has not changed yet, because the overload target has not been compar
 
 ## What has passed with the tag
 
-Each package ran once, most of them before the changes to data keys, watches, bindings and restores. A fixed test then ran again alone.
+Each target ran once, at commit 1312acda or a few commits later. [2993](2993-ci-with-the-tag.md) has the causes of the failures.
 
-| Result | Packages |
+| Result | Targets |
 |---|---|
-| Passed | `client`, `connpool`, `internal/cli/...`, `internal/server/...`, `internal/testing/harness/...`; `endtoend` and its `delivery`, `gateways`, `governance`, `knownbugs`, `liars`, `login`, `operations`, `restore` and `upgrade`; `comparisons/cmd/heptad-harness-peers` |
-| Passed in part | `cmd/heptad-harness`: the Byzantine clients, the raw flood, the eclipse, invalid tags, the issuers' outages, the fleets, the separate machines, the two liars, and five of six proxy faults |
-| Failed on the starved machine, and not repeated | Its `inbound_partition`, `slow` and `forged_snapshot`, which need a view change or a forgery within 3 s. `make independent-check`: no promise was violated, but the checker's own corruption "stale read" was not applicable or not detected. That needs a key with over 50 versions, and a search within a minute |
-| Not seen to the end | The rest of `cmd/heptad-harness` and of `comparisons/`; the targets for alerts, databases, Kubernetes, migration, runbooks and the race detector |
+| Passed | `test-harness`, `test-upgrade-exchange`, `independent-check`, `test-runbooks`, `test-peers`, `test-migration`, `test-kubernetes`, `test-databases` |
+| Passed after the deletion of streams | `check-install`, which drops the tag for one binary. `lint` and `check-modules`, once 16 unused declarations and one indirect requirement of `independent/` are removed |
+| Failed in one test | `test-packages-split`: 120 runs of packages passed, and `network/stripe` has a test that is also flaky without the tag |
+| Failed in two tests | `test-simulator`. It passes with the two repairs of 2993 |
+| Not run | The race detector, `test-alerts`, `test-upgrade` |
+
+In an earlier run on a starved machine, the harness's `inbound_partition`, `slow` and `forged_snapshot` failed, which need a view change or a forgery within 3 s.
+So did `independent-check`: no promise was violated, but the checker's own corruption "stale read" was not applicable or not detected. That needs a key with over 50 versions, and a search within a minute.
 
 ## What the tests found with the tag
 
@@ -79,7 +83,7 @@ Each test of streams has a successor on a gateway's link. The former are skipped
 ## Before the default changes
 
 - Known issues 105, 120, 165 and 167 are regressions against streams. For 105, the changelog needs a step: every replica and gateway must reach all members' client addresses.
-- Two scripts of consensus fail with the tag, by their schedule ([2860](2860-the-scripts-on-independent-requests.md)).
+- Two scripts of consensus fail with the tag, by their schedule. [2993](2993-ci-with-the-tag.md) has their repairs.
 - `member rotate` promises 2 s, and its announcement now takes up to 20 s in a large fleet.
 - CI runs no end-to-end test with the tag, none of the simulator's `exchange_*_test.go`, and not `make test-upgrade-exchange`.
 
