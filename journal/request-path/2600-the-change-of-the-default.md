@@ -14,7 +14,7 @@ Each target ran once, at commit 1312acda or a few commits later. [2993](2993-ci-
 | Result | Targets |
 |---|---|
 | Passed | `test-harness`, `test-upgrade-exchange`, `independent-check`, `test-runbooks`, `test-peers`, `test-migration`, `test-kubernetes`, `test-databases` |
-| Passed after the deletion of streams | `check-install`, which drops the tag for one binary. `lint` and `check-modules`, once 16 unused declarations and one indirect requirement of `independent/` are removed |
+| Passed after the deletion of streams | `fuzz`. `mutation-test-short`, with the two repairs of 2993. `check-install`, which drops the tag for one binary. `lint` and `check-modules`, once 16 unused declarations and one indirect requirement of `independent/` are removed |
 | Failed in one test | `test-packages-split`: 120 runs of packages passed, and `network/stripe` has a test that is also flaky without the tag |
 | Failed in two tests | `test-simulator`. It passes with the two repairs of 2993 |
 | Not run | The race detector, `test-alerts`, `test-upgrade` |
