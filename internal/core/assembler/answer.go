@@ -35,7 +35,12 @@ func (r *request) handleAnswer(l *link, answer *wire.AnswerRow) error {
 		r.owing.Remove(member)
 	}
 	r.markChanged()
-	return r.addStatements(l, answer, isInitial)
+	err := r.addStatements(l, answer, isInitial)
+	if member == r.source && !r.owing.Has(member) {
+		r.triedSources.Remove(member)
+		r.serveWaiters()
+	}
+	return err
 }
 
 func (r *request) recordFirstAnswer(l *link, answer *wire.AnswerRow) {
@@ -107,6 +112,7 @@ func (r *request) addStatements(l *link, answer *wire.AnswerRow, isInitial bool)
 			exchange.ErrMalformed, len(statements), len(answer.Signature))
 	}
 	var epoch *epochRecord
+	r.gateway.statistics.ResultBytes += uint64(len(results))
 	if len(results) > 0 && r.sources.Has(l.member) && (r.state == open || r.wantsAllResults) {
 		epoch = l.findEpoch(answer.EpochDigest)
 	}
@@ -150,11 +156,8 @@ func (r *request) addResult(result *memberResult, statement *exchange.Statement,
 	if !isNeeded && !isForwarded {
 		return
 	}
-	claim := exchange.Claim{
-		RequestDigest: r.digest, Index: uint8(result.index), EpochDigest: result.epoch.digest,
-		LastChange: result.lastChange, ResultDigest: exchange.ComputeResultDigest(result.encoded),
-	}
-	if digest := claim.ComputeDigest(); exchange.GetFingerprint(&digest) != group.fingerprint {
+	header := resultHeader{result.epoch, result.lastChange, exchange.ComputeResultDigest(result.encoded)}
+	if r.computeFingerprint(result.index, header) != group.fingerprint {
 		r.gateway.statistics.FalseResultCount++
 		return
 	}
@@ -163,12 +166,27 @@ func (r *request) addResult(result *memberResult, statement *exchange.Statement,
 		r.sendDecision(result, 1<<result.member, statement.GetTag()[:], nil)
 	}
 	if isNeeded {
-		group.epoch, group.lastChange, group.result = result.epoch, result.lastChange, r.tally.retain(result.encoded)
-		if r.chargeBytes(len(result.encoded)); group.members.GetCount() >= r.quorumSize {
+		if r.retainResult(group, result.index, header, result.encoded); group.members.GetCount() >= r.quorumSize {
 			r.triedSources.Remove(result.member) // Its answer may have been full, so it can be asked for the rest.
-		} else {
-			r.reportMissingKey(result)
 		}
+	}
+}
+
+// computeFingerprint returns that of a statement on a read of this request.
+func (r *request) computeFingerprint(index int, header resultHeader) exchange.Fingerprint {
+	claim := exchange.Claim{
+		RequestDigest: r.digest, Index: uint8(index), EpochDigest: header.epoch.digest,
+		LastChange: header.lastChange, ResultDigest: header.resultDigest,
+	}
+	digest := claim.ComputeDigest()
+	return exchange.GetFingerprint(&digest)
+}
+
+// retainResult copies a result that has the group's fingerprint.
+func (r *request) retainResult(group *group, index int, header resultHeader, encoded []byte) {
+	group.resultHeader, group.result = header, r.tally.retain(encoded)
+	if r.chargeBytes(len(encoded)); group.members.GetCount() < r.quorumSize {
+		r.reportMissingKey(index, encoded)
 	}
 }
 
@@ -190,6 +208,9 @@ func (r *request) decideReads(counted quorum.MemberSet) {
 		result := memberResult{index: index, epoch: group.epoch, lastChange: group.lastChange}
 		result.encoded = t.getBytes(group.result)
 		r.sendDecision(&result, group.members&counted, scratch.tags, scratch.signatures)
+		if r.sharesResults {
+			r.gateway.results.recordDecision(t.reads[index].query, group.resultHeader, result.encoded)
+		}
 		t.reads[index].decision = groupReference
 		t.openCount--
 	}

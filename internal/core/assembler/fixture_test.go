@@ -184,6 +184,8 @@ type fakeMember struct {
 	getAccount func(route uint32) exchange.Account
 	// falseValue, if set, replaces the key's value.
 	falseValue string
+	// changeResult, if set, may replace a result and its last change.
+	changeResult func(route uint32, lastChange uint64) ([]byte, uint64)
 
 	rows   []*wire.RequestRow
 	floors map[uint32]uint64
@@ -303,6 +305,9 @@ func (m *fakeMember) buildAnswer(row *wire.RequestRow, sequence uint64) *wire.An
 		}
 	}
 	result := fmt.Appendf(nil, "%svalue %d", m.falseValue, claim.LastChange)
+	if m.changeResult != nil {
+		result, claim.LastChange = m.changeResult(row.Route, claim.LastChange)
+	}
 	claim.ResultDigest = exchange.ComputeResultDigest(result)
 	for index := range readCount {
 		if claim.Index = uint8(index); len(row.Selection) > 0 && !slices.Contains(row.Selection, claim.Index) {
@@ -367,7 +372,8 @@ func (h *fakeHost) send(content *wire.RequestContent, header *wire.HostRequest) 
 	}
 	header.Credentials = make([]byte, quorum.MemberSet(header.Members).GetCount()*exchange.CredentialSize)
 	sent := &sentRequest{digest: exchange.ComputeRequestDigest(header.Content), sendTime: n.now}
-	sent.openCount, h.requests[content.Number] = max(1, len(content.Reads)), sent
+	readCount, _ := exchange.CountReads(content.Reads)
+	sent.openCount, h.requests[content.Number] = max(1, readCount), sent
 	h.sendItem(exchange.KindRequest, header)
 	return sent
 }

@@ -55,6 +55,9 @@ type Statistics struct {
 	OutvotedReadCount, OutvotedWriteCount, FalseResultCount uint64
 	// FailedSourceCount counts the requests whose first source has supplied no result in time.
 	FailedSourceCount uint64
+	// ResultBytes counts the results that members have sent, and SharedResultCount those that a request has taken from
+	// the cache or from another's fetch (Q4).
+	ResultBytes, SharedResultCount uint64
 }
 
 // Gateway is the state of one loop of a gateway.
@@ -73,6 +76,9 @@ type Gateway struct {
 	lastRoute  uint32
 	requests   requestTable
 	admission  admission
+	results    resultCache
+	// fetches has the latest fetch of each query, by its digest.
+	fetches map[wire.Digest]fetch
 
 	// changedRequests have had an event in this turn, and dueHosts get their items at its end.
 	changedRequests []*request
@@ -99,7 +105,7 @@ type scratch struct {
 
 // New returns a Gateway without links or hosts.
 func New(config Config, now time.Time) *Gateway {
-	g := &Gateway{config: config, origin: now, hosts: map[uint32]*Host{}}
+	g := &Gateway{config: config, origin: now, hosts: map[uint32]*Host{}, fetches: map[wire.Digest]fetch{}}
 	g.requests.nextWakeTime = never
 	g.admission.flows, g.admission.spare.rate = map[flowKey]*flow{}, maxSpareRate
 	g.admission.firstReadSpare.rate, g.admission.shares = minFirstReadRate, map[exchange.Account]*share{}
@@ -129,7 +135,8 @@ func (g *Gateway) GetLatency(member int) time.Duration {
 func (g *Gateway) FinishTurn(now time.Time) (deadline time.Time) {
 	g.setTime(now)
 	g.requests.visitDue(g.now, (*request).markChanged)
-	for _, r := range g.changedRequests {
+	for index := 0; index < len(g.changedRequests); index++ { // A request that ends adds its waiters.
+		r := g.changedRequests[index]
 		r.isChanged = false
 		r.advance()
 	}

@@ -22,22 +22,25 @@ func (r *request) selectFirstSource(candidates quorum.MemberSet) int {
 	if isKeyCheck && r.tally.reads[0].asksForMissingKey {
 		return r.gateway.getRanking().findNearest(candidates)
 	}
+	if source := r.selectSharingSource(candidates); source >= 0 {
+		return source
+	}
 	return r.gateway.selectSource(candidates)
 }
 
 // reportMissingKey takes a result that has no quorum yet. If it needs a data key that the host lacks, the host is told
 // at once, so that its issuer's read overlaps the rest of this one (D1).
-func (r *request) reportMissingKey(result *memberResult) {
-	read := &r.tally.reads[result.index]
+func (r *request) reportMissingKey(index int, result []byte) {
+	read := &r.tally.reads[index]
 	if !read.asksForMissingKey {
 		return
 	}
 	read.asksForMissingKey = false
-	version, scopeLength := exchange.FindNeededKey(result.encoded)
+	version, scopeLength := exchange.FindNeededKey(result)
 	if version == 0 || !read.heldKeys.IsMissing(version) {
 		return
 	}
-	missing := &wire.MissingKey{Number: r.number, Index: uint32(result.index), Version: version, ScopeLength: scopeLength}
+	missing := &wire.MissingKey{Number: r.number, Index: uint32(index), Version: version, ScopeLength: scopeLength}
 	r.host.addItem(exchange.KindMissingKey, missing)
 	r.host.flushAtEndOfTurn()
 }

@@ -83,6 +83,7 @@ type request struct {
 	// members is by member index.
 	members []askedMember
 	rounds
+	sharing
 	tally tally
 }
 
@@ -134,6 +135,7 @@ func (h *Host) handleRequest(payload []byte) error {
 func (r *request) initialize(h *Host, header *wire.HostRequest, content *wire.RequestContent, readCount int) {
 	g := h.gateway
 	r.state, r.gateway, r.host, r.rounds = queued, g, h, rounds{source: -1, quorumTime: never}
+	r.sharing = sharing{}
 	r.class, r.number, r.epochDigest = content.Class, content.Number, wire.Digest{}
 	copy(r.epochDigest[:], header.EpochDigest)
 	r.content, r.credentials = append(r.content[:0], header.Content...), append(r.credentials[:0], header.Credentials...)
@@ -202,6 +204,7 @@ func (r *request) finish(state requestState) {
 	if r.wantsAllResults {
 		r.endTime = r.gateway.now + exchange.FloorLifetime
 	}
+	r.endFetches()
 	r.host.openRequestCount--
 	r.chargeBytes(-r.retainedBytes)
 	r.content, r.tally.data = trimBuffer(r.content), trimBuffer(r.tally.data)

@@ -59,7 +59,7 @@ func (r *request) start() {
 	if r.kind != callRequest {
 		r.digest = exchange.ComputeRequestDigest(r.content)
 		r.source = r.selectFirstSource(reachable &^ r.avoided)
-		if r.source >= 0 {
+		if r.source >= 0 && !r.isSourceDeferred {
 			r.sources.Add(r.source)
 		}
 	}
@@ -168,6 +168,9 @@ func (r *request) isLate() bool {
 
 func (r *request) advanceOpen() {
 	g := r.gateway
+	if r.sharesResults {
+		r.supplyResults()
+	}
 	if r.kind != callRequest && r.accepting.GetCount() >= r.quorumSize {
 		r.assemble(r.named &^ r.avoided)
 		if r.tally.openCount > 0 && r.avoided&r.accepting != 0 && r.needsAvoidedMembers() {
@@ -260,7 +263,7 @@ func (r *request) askForResults(counted quorum.MemberSet) {
 			r.gateway.links[r.source].health.recordSource(r.gateway.now, false)
 			r.gateway.statistics.FailedSourceCount++
 		}
-		r.source = -1
+		r.source, r.isSourceDeferred = -1, false
 		r.triedSources.Add(member)
 		sequence := t.getVote(group, member).sequence
 		r.askAgain(member, sequence, true, func(index int) bool {
@@ -281,5 +284,5 @@ func (r *request) isAwaitingSource() bool {
 			return true
 		}
 	}
-	return false
+	return r.isAwaitingDeferredSource()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
+	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // reference is one more than an index in a slice of a tally, or zero for none.
@@ -31,6 +32,10 @@ type talliedRead struct {
 	// heldKeys applies if asksForMissingKey is set, which lasts until the first result (D1).
 	asksForMissingKey bool
 	heldKeys          exchange.HeldKeys
+	// query is the digest of the read's query, if the request shares results (Q4).
+	query wire.Digest
+	// awaitedID is that of the request for whose fetch the read has waited, or zero.
+	awaitedID uint32
 }
 
 // group is the equal statements on one read.
@@ -39,10 +44,16 @@ type group struct {
 	// initial are the members that stated it in their first answers.
 	members, initial quorum.MemberSet
 	next, firstVote  reference
-	// epoch is nil until a result with this fingerprint has arrived.
-	epoch      *epochRecord
-	lastChange uint64
-	result     span
+	// The header's epoch is nil until a result with this fingerprint has arrived.
+	resultHeader
+	result span
+}
+
+// resultHeader is the part of a claim that does not depend on the request.
+type resultHeader struct {
+	epoch        *epochRecord
+	lastChange   uint64
+	resultDigest wire.Digest
 }
 
 // vote is one member's statement in a group.

@@ -115,3 +115,19 @@ func findMessage(message []byte, number protowire.Number) []byte {
 	value, _ := protowire.ConsumeBytes(findField(message, number))
 	return value
 }
+
+// IsValueResult reports that an encoded wire.QueryResult of a get describes the key, and not the reader's lack of
+// access.
+func IsValueResult(result []byte) bool {
+	code := wire.Code(findVarint(result, resultCodeField))
+	return code == wire.Code_CODE_OK || code == wire.Code_CODE_NOT_FOUND
+}
+
+// FindGetQuery returns the encoded wire.Query of an encoded wire.Read if that is a get, and otherwise nil.
+func FindGetQuery(read []byte) []byte {
+	const readQueryField, queryGetField = 2, 1
+	if query := findMessage(read, readQueryField); findField(query, queryGetField) != nil {
+		return query
+	}
+	return nil
+}

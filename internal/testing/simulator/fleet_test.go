@@ -38,6 +38,8 @@ type fleet struct {
 	members []*fleetHost
 	// getRate is the number of gets per second.
 	getRate int
+	// valueBytes has the size of the values of some keys. The others are a few bytes long.
+	valueBytes map[int]int
 	// refusedCount covers the reads that have ended with hostapi.ErrOverloaded.
 	refusedCount int
 	// gets and puts are in the order of their start.
@@ -194,6 +196,7 @@ func (f *fleet) putKeys(writer *client, owner *tenant, onSaved func(), keys ...i
 			operations, version := buildInstallationIfStale(owner.namespace, result)
 			for _, key := range keys {
 				put := &wire.Put{Key: owner.getKeyName(key), Ciphertext: []byte("fleet"), DataKeyVersion: version}
+				put.Ciphertext = append(put.Ciphertext, make([]byte, f.valueBytes[key])...)
 				operations = append(operations, &wire.Operation{Kind: &wire.Operation_Put{Put: put}})
 			}
 			f.commitOperations(writer, func(result *wire.Result) {

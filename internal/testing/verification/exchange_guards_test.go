@@ -73,7 +73,7 @@ var exchangeGuards = []guard{
 	},
 	{
 		"q2_source_unchecked", "TestFaultySourceCostsOneNearRoundAndIsReplaced", anyAssertion,
-		forceFalse(assemblerPackage+"/answer.go", "exchange.GetFingerprint(&digest) != group.fingerprint"),
+		forceFalse(assemblerPackage+"/answer.go", "r.computeFingerprint(result.index, header) != group.fingerprint"),
 	},
 	{
 		"q2_invalid_tag_unanswered", "TestQ1ReplaysAndForgeriesCostAndChangeNothing", anyAssertion,

@@ -21,7 +21,7 @@ type guard struct {
 	removal                        edit
 }
 
-var guards = slices.Concat(orderingGuards, replicaGuards, exchangeGuards)
+var guards = slices.Concat(orderingGuards, replicaGuards, exchangeGuards, resultSharingGuards)
 
 func replaceText(path, original, replacement string) edit { return edit{path, original, replacement} }
 
