@@ -78,6 +78,8 @@ During `half`, a requester in each site ran `escrow approve` as the fourth appro
 
 All 20 values were right. A repeated `get` took about as long, so the shares were mostly in the log when the command had connected.
 
+The same 20 releases with the default build, on the emulated sites of `consortium-local` at a hundredth of its fleet, took 431 to 948 ms for `approve`, and 273 to 770 ms for the `get` after it. The slowest sum was 1,527 ms. All processes shared six cores of a machine with a load average of 83.
+
 ## What to do next
 
 1. **Let a gateway keep recent results by their digest,** and ask for a value once while many requests wait for it. The host still verifies q statements on its own request. That removes item 2, and most of a source's disk reads and bytes.
