@@ -1,4 +1,4 @@
-# `build` needs only Go and make, and `test` also bash, curl, jq and openssl. The other targets build their tools from tools/go.mod.
+# `build` needs only Go and make, and the tests also bash, curl, jq and openssl. The other targets build their tools from tools/go.mod.
 
 TOOL_DIRECTORY := $(CURDIR)/bin/tools
 PEER_DIRECTORY := $(CURDIR)/bin/peers
@@ -65,16 +65,20 @@ $(PEER_DIRECTORY)/prometheus/bin/prometheus:
 check-install:
 	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/testing/endtoend
 
-.PHONY: build-tests test-storage test-packages test-packages-split test-harness test-simulator
+# `test` is the quick tier, and `test-long` has every other package.
+.PHONY: build-tests test-long test-storage test-clusters test-clusters-split test-harness test-simulator
+CLUSTER_PACKAGES = $(filter-out %/endtoend/liars,$(shell go list ./internal/server/agent ./internal/testing/endtoend/...))
+LONG_PACKAGES = $(CLUSTER_PACKAGES) %/cmd/heptad-harness %/internal/testing/simulator
 test:
-	$(MAKE) test-packages
+	go test -timeout 30m $(CLUSTER_TEST_FLAGS) $(PACKAGE_TEST_FLAGS) $(filter-out $(LONG_PACKAGES),$(shell go list ./...))
+test-long:
+	$(MAKE) test-clusters
 	$(MAKE) test-harness
 	$(MAKE) test-simulator
 build-tests:
 	go test -exec true ./... >/dev/null
-SEPARATE_PACKAGES = /cmd/heptad-harness /internal/testing/simulator
-test-packages:
-	go test -timeout 30m $(CLUSTER_TEST_FLAGS) $(PACKAGE_TEST_FLAGS) $$(go list ./... | grep -v $(SEPARATE_PACKAGES:%=-e %$$))
+test-clusters:
+	go test -timeout 30m $(CLUSTER_TEST_FLAGS) $(PACKAGE_TEST_FLAGS) $(filter-out $(SPLIT_PACKAGE),$(CLUSTER_PACKAGES))
 # These need a page cache, so .ci/run repeats them on a disk.
 test-storage:
 	go test -count=1 ./internal/storage/...
@@ -84,9 +88,9 @@ test-harness:
 # The simulator's tests use every core, so they must not run beside tests with wall-clock limits. They have none.
 test-simulator:
 	go test -timeout 30m $(SIMULATOR_TEST_FLAGS) ./internal/testing/simulator
-# For --jobs: test-packages with its slowest package in two processes. One pattern for -run and -skip omits no test.
-test-packages-split: SEPARATE_PACKAGES += /internal/testing/endtoend
-test-packages-split: test-packages test-end-to-end-run test-end-to-end-skip
+# For --jobs: test-clusters with its slowest package in two processes. One pattern for -run and -skip omits no test.
+test-clusters-split: SPLIT_PACKAGE = %/internal/testing/endtoend
+test-clusters-split: test-clusters test-end-to-end-run test-end-to-end-skip
 test-end-to-end-%:
 	go test -timeout 30m $(CLUSTER_TEST_FLAGS) -$* '^Test[A-Q]' ./internal/testing/endtoend
 

@@ -68,8 +68,8 @@ func dependsOnChance(d detector) bool {
 	return startsProcesses(d) || d.testName == "TestVariedProposalsStopNoCorrectReplica"
 }
 
-// With -short, this omits the runs without a mutation, which `make test` includes, and a mutation's additional
-// detectors that depend on chance.
+// With -short, this omits the runs without a mutation, which `make test test-long` includes, and a mutation's
+// additional detectors that depend on chance.
 func TestMutantsAreKilled(t *testing.T) {
 	for _, mutation := range mutations {
 		t.Run(mutation.name, func(t *testing.T) {
