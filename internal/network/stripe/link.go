@@ -158,7 +158,8 @@ func (l *Link) transmitAndUnlock() {
 // transmitSteps sends what is due, sets the timer for the rest and clears isTransmitting. If that needs more than
 // maxStepCount steps, it returns false instead. It requires l.mutex, which it releases during writes.
 func (l *Link) transmitSteps(maxStepCount int) (isDone bool) {
-	for stepCount := 0; l.closeErr == nil; stepCount++ {
+	// l.ctx ends before closeErr is set. In between, closed stripes would drain the queue, which would count as sent.
+	for stepCount := 0; l.ctx.Err() == nil; stepCount++ {
 		dueTime, hasWork := l.core.GetTransmitTime()
 		if !hasWork {
 			break
