@@ -39,19 +39,25 @@ func (c *testCluster) sumCounter(name string) (sum uint64) {
 
 func TestG3ChannelsOutlastTheirGateway(t *testing.T) {
 	c := startCluster(t, time.Hour)
-	c.useEmbeddedGateway(3)
-	c.requireRoundTrip("small")
-	c.requireRoundTrip(strings.Repeat("x", 1<<20))
-	handshakeCount := c.session.GetClient().GetStatistics().HandshakeCount
+	var attachmentCount uint64
+	// A host opens a channel through another gateway if its own is late or lacks a link. That channel need not move.
+	for attempt, hasMovedAll := 0, false; !hasMovedAll; attempt++ {
+		require.Less(t, attempt, 10, "no attempt has moved every channel")
+		time.Sleep(time.Duration(attempt) * 200 * time.Millisecond) // The restarted gateway dials its links.
+		c.useEmbeddedGateway(3)
+		c.requireRoundTrip("small")
+		c.requireRoundTrip(strings.Repeat("x", 1<<20))
+		handshakeCount := c.session.GetClient().GetStatistics().HandshakeCount
 
-	require.NoError(t, c.replicas[3].stop())
-	c.requireRoundTrip("through another gateway")
-	require.Equal(t, handshakeCount, c.session.GetClient().GetStatistics().HandshakeCount)
-	if !buildinfo.UsesExchange { // Its channels belong to no route.
-		require.GreaterOrEqual(t, c.sumCounter("channel.attachments"), uint64(memberCount-1))
+		require.NoError(t, c.replicas[3].stop())
+		c.requireRoundTrip("through another gateway")
+		require.Equal(t, handshakeCount, c.session.GetClient().GetStatistics().HandshakeCount)
+		previousCount := attachmentCount
+		attachmentCount = c.sumCounter("channel.attachments")
+		// The channels of independent requests belong to no route.
+		hasMovedAll = buildinfo.UsesExchange || attachmentCount >= previousCount+memberCount-1
+		c.startReplica(3, replica.NewDependencies())
 	}
-
-	c.startReplica(3, replica.NewDependencies())
 	require.NoError(t, c.replicas[2].stop())
 	c.requireRoundTrip("with the restarted member")
 	require.Zero(t, c.sumCounter("rejected.G3")+c.sumCounter("rejected.Q1"))
