@@ -40,7 +40,7 @@ Compiling the mutants without optimization took 23 CPU seconds each instead of 3
 | Test | Cause | Change |
 |---|---|---|
 | `TestRestoreAfterFiveDisksAreDestroyed` | A bug: [2412](../restore/2412-a-refusal-overtook-the-new-credential.md) | Fixed |
-| `TestReceiverThatDoesNotReadCausesBackpressure` | A link that had ended counted its queue as sent, until its error was set. 18 of 500 runs failed | Fixed; none of 300 failed |
+| `TestReceiverThatDoesNotReadCausesBackpressure` | A link that had ended counted its queue as sent, until its error was set. At least 17 of 500 runs exceeded its bound | Fixed; none of 300 failed |
 | `TestG3ChannelsOutlastTheirGateway` | Only one channel had moved, where the test expects three. I infer that the others had been opened through another gateway. It did not repeat in 60 runs | The test repeats the loss until all three move. Each attempt must still need no handshake |
 
 **Tiers.** `make test` now omits the simulator, the harness's runs, the agent and all but one end-to-end package, which `make test-long` has. Without root, on two cores that other work shared, and with an empty build cache, it took 15 minutes and 1,400 CPU seconds. The aim is 8 minutes.
