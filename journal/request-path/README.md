@@ -78,3 +78,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2861-successors-of-the-scripts-of-streams](2861-successors-of-the-scripts-of-streams.md) | What tests each promise once streams are deleted |
 | [2993-ci-with-the-tag](2993-ci-with-the-tag.md) | Why two scripts fail with the tag, with measured repairs, and a flaky test of striped links |
 | [2997-a-gateway-shares-results](2997-a-gateway-shares-results.md) | A cache of decided results and one fetch per changed value: members send a 32nd of a broadcast's bytes |
+| [2413-one-host-s-writes-stalled-for-43-s](2413-one-host-s-writes-stalled-for-43-s.md) | An open stall of one host's writes after an overload and a restart of all replicas |
