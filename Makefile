@@ -241,7 +241,7 @@ build-race:
 	go test -race -exec true $(RACE_PACKAGES) ./internal/state ./client >/dev/null
 # The state's tests use one core for minutes and have no time limits, so they can run beside anything.
 test-race-state: RACE_PACKAGES = ./internal/state
-# The client's use about one core for minutes, so .ci/run starts them beside the steps that need few cores.
+# The client's tests use about one core for minutes, so .ci/run starts them beside the steps that need few cores.
 test-race-client: RACE_PACKAGES = ./client
 # -p and -parallel keep the clusters from starving each other. Above the threshold, the detector maps its memory for an
 # allocation anew, and the default of 64 KiB makes tests with large values spend most of their time in page faults.

@@ -57,7 +57,7 @@ The machines are no longer full, and the late requests come in single seconds:
 | 100,000 workloads move in 40 s | The largest company's one remaining issuer serves 1,300 logins and 4,700 unwraps a second on 1.9 cores, and its gateways refuse up to 3,000 requests a second. 30,000 first secrets fail. At the 120 s of `consortium` the rate would be a third |
 | The site returns | Healthy after 21 s, against 74 in 2406. For 15 s, 4 to 60% of writes are late |
 | A replica returns after 125 s | Healthy after 37 s, where it was not after 180 |
-| Beside one that is down: 2% loss; a one-way partition | Under 2% for all but the company without a replica |
+| Beside one that is down: 2% loss; a one-way partition | Under 2% in most 5 s, and up to 7% for the second company. The company without a replica loses up to 16% |
 | The same, with a tenth of a link | 20% of reads and 40% of writes are late in the first 5 s, and 1 to 40% afterwards |
 | A slow disk at the primary; an equivocating one; a slow Byzantine one | Replaced within 0.3, 0.1 and 0.5 s. The last had stayed for 12 s |
 | All keys rotate | Up to 7% of reads and 16% of writes of 5 s are late, for all but the second company |
