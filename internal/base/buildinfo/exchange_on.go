@@ -1,6 +1,6 @@
-//go:build exchange
+//go:build !streams
 
 package buildinfo
 
-// UsesExchange is true in a build with the tag "exchange".
+// UsesExchange selects the request path of docs/internals/request-path.md.
 const UsesExchange = true

@@ -1,4 +1,4 @@
-//go:build exchange
+//go:build !streams
 
 // This file and streams_helpers_test.go have the same helpers, for scripts that run on either request path.
 

@@ -1,4 +1,4 @@
-//go:build !exchange
+//go:build streams
 
 package simulator
 

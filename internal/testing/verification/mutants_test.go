@@ -33,8 +33,8 @@ func writeOverlay(t *testing.T, contents map[string]string) string {
 
 // runGo passes extraFlag in GOFLAGS, so that it also applies to the binaries that a test builds.
 func runGo(t *testing.T, extraFlag string, arguments ...string) (string, error) {
-	if buildinfo.UsesExchange {
-		extraFlag += " -tags=exchange"
+	if !buildinfo.UsesExchange {
+		extraFlag += " -tags=streams"
 	}
 	command := exec.CommandContext(t.Context(), "go", arguments...)
 	command.Dir = repositoryRoot
