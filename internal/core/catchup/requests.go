@@ -42,6 +42,8 @@ type request struct {
 	// waitStartTime is sendTime, or the arrival of the latest response behind which this one has queued. The timeout is
 	// applied to it anew at each check, because the latency estimate is far too high for a moment after a pause.
 	waitStartTime time.Time
+	// failureCount is that of the log at sendTime.
+	failureCount int
 	// sourceStartBytes is the source's deliveredBytes at sendTime.
 	sourceStartBytes int
 }
@@ -99,6 +101,7 @@ func (t *requestTable) cancel(kind requestKind) {
 func (f *Fetcher) sendRequest(sent *request, message *wire.PeerMessage) {
 	sent.sendTime, sent.waitStartTime = f.Clock.Now, f.Clock.Now
 	sent.sourceStartBytes = f.sources[sent.member].deliveredBytes
+	sent.failureCount = f.log.failureCount
 	f.requests.open = append(f.requests.open, sent)
 	f.link.chargeRequest(sent.expectedBytes, f.Clock.Now)
 	f.Clock.Schedule(f.getRequestTimeout(sent.kind))
@@ -141,6 +144,15 @@ func (f *Fetcher) getRequestTimeout(kind requestKind) time.Duration {
 	}
 }
 
+// getOpenRequestTimeout ignores the failures since open was sent. A lost request occupies its source's window, which
+// the repeated request for the next block may need.
+func (f *Fetcher) getOpenRequestTimeout(open *request) time.Duration {
+	if open.kind == rangeRequest {
+		return f.computeTimeout(min(open.failureCount, f.log.failureCount))
+	}
+	return f.getRequestTimeout(open.kind)
+}
+
 // advanceRequests expires the overdue requests, whose ranges and parts are then requested again.
 func (f *Fetcher) advanceRequests() {
 	table := &f.requests
@@ -151,7 +163,7 @@ func (f *Fetcher) advanceRequests() {
 	nextSequence := f.Core.GetHead().Sequence + 1
 	hasNextBlockFailed := false
 	table.open = slices.DeleteFunc(table.open, func(open *request) bool {
-		if f.Core.IsAwaitingResponse(open.member, open.waitStartTime, f.getRequestTimeout(open.kind)) {
+		if f.Core.IsAwaitingResponse(open.member, open.waitStartTime, f.getOpenRequestTimeout(open)) {
 			return false
 		}
 		if open.kind != valuesRequest { // A correct member without a checkpoint does not answer those.
