@@ -147,7 +147,16 @@ func (c *Core) isBlockInTransit(entry *fetch) bool {
 			return true
 		}
 	}
-	return c.IsAwaitingResponse(entry.awaitedSource, entry.sendTime, c.getFetchInterval())
+	return c.IsAwaitingResponse(entry.awaitedSource, entry.sendTime, c.getResponseTimeout(entry))
+}
+
+// getResponseTimeout returns how long the latest request of entry waits for its first bytes. A correct primary has the
+// body of its compact proposal, and a second copy would halve its rate on a slow link, so that request waits longer.
+func (c *Core) getResponseTimeout(entry *fetch) time.Duration {
+	if entry.hasCompactProposal && entry.awaitedSource == c.getPrimary() && entry.sendTime.Equal(entry.startTime) {
+		return 2 * c.getFetchInterval()
+	}
+	return c.getFetchInterval()
 }
 
 // findReachableMember returns the first other member, from start onward, that has sent a status.

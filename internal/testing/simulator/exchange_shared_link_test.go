@@ -14,7 +14,7 @@ import (
 // on the latencies that the network draws, of which the longest is 250 ms.
 func TestO9ArrivingResponseEndsFurtherFetches(t *testing.T) {
 	t.Parallel()
-	s, write := startPutThroughSlowBackup(t, 400<<10, 250*time.Millisecond)
+	s, write := startPutThroughSlowBackup(t, 400<<10, 500*time.Millisecond)
 	backup := s.companies[slowBackup].machine.process
 	initialBytes := backup.receivedBytes
 	waitUntil(t, s, func() bool { return backup.receivedBytes > initialBytes+16<<10 })
