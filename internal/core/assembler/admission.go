@@ -202,6 +202,7 @@ func (r *request) waitForRoom() {
 			g.links[member].windows[r.class].recordRefusal(g.now)
 		}
 	}
+	g.statistics.Queues[r.queue].RefusedCount++
 	r.leaveQueue()
 	r.fail(wire.EndReason_END_REASON_OVERLOADED)
 }

@@ -58,6 +58,8 @@ type Statistics struct {
 	// ResultBytes counts the results that members have sent, and SharedResultCount those that a request has taken from
 	// the cache or from another's fetch (Q4).
 	ResultBytes, SharedResultCount uint64
+	// Queues has the indexes of QueueNames.
+	Queues [queueCount]QueueStatistics
 }
 
 // Gateway is the state of one loop of a gateway.

@@ -47,7 +47,10 @@ func (r *request) startWaiting() {
 	r.countWaiting(1)
 }
 
-func (r *request) endWaiting() { r.countWaiting(-1) }
+func (r *request) endWaiting() {
+	r.countWaiting(-1)
+	r.gateway.statistics.Queues[r.queue].Add(QueueStatistics{RequestCount: 1, WaitDuration: r.gateway.now - r.arrivalTime})
+}
 
 func (r *request) countWaiting(change int) {
 	r.gateway.admission.queues[r.queue].requestCount += change

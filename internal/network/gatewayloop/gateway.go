@@ -155,6 +155,9 @@ func (g *Gateway) GetStatistics() Statistics {
 		total.OutvotedWriteCount += core.OutvotedWriteCount
 		total.FalseResultCount += core.FalseResultCount
 		total.FailedSourceCount += core.FailedSourceCount
+		for index, queue := range core.Queues {
+			total.Queues[index].Add(queue)
+		}
 		total.TurnCount += loop.TurnCount
 		total.BusyDuration += loop.BusyDuration
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rivenmoor/heptad/internal/core/assembler"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
@@ -55,4 +56,19 @@ func (p exchangePath) collectMetrics(metrics metricWriter) {
 	metrics.emitCounter("later_round_rows_total", "Rows that have asked a replica again.", statistics.LaterRoundCount)
 	metrics.emitCounter("dropped_notices_total", "Notices beyond a replica's allowance.", statistics.DroppedNoticeCount)
 	metrics <- p.quorumWaits
+	for index, name := range assembler.QueueNames {
+		if name != "" {
+			metrics.emitQueueCounters(name, statistics.Queues[index])
+		}
+	}
+}
+
+func (w metricWriter) emitQueueCounters(queueName string, statistics assembler.QueueStatistics) {
+	emitCounter := func(name, help string, value float64) {
+		description := prometheus.NewDesc(metricPrefix+name, help, []string{"queue"}, nil)
+		w <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, value, queueName)
+	}
+	emitCounter("queued_requests_total", "Requests that have waited for admission.", float64(statistics.RequestCount))
+	emitCounter("queue_wait_seconds_total", "The sum of those waits.", statistics.WaitDuration.Seconds())
+	emitCounter("queue_refusals_total", "Waits that have ended with a refusal.", float64(statistics.RefusedCount))
 }
