@@ -18,8 +18,9 @@ const (
 	// maxShardCount leaves most of a company's 32 links per member to its other gateways.
 	maxShardCount = 4
 	// A shard takes new hosts until it has fullHostCount. Each busy shard costs every member a batch per tick, so one
-	// is filled before the next is used.
-	fullHostCount = 1536
+	// is filled before the next is used. With 8 requests a second per host, a full shard is busy half of the time,
+	// which leaves room for the key fetches after a revocation (journal/data-keys/3080).
+	fullHostCount = 768
 )
 
 // Config describes a Gateway. Its functions must be safe for concurrent use.
