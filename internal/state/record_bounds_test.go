@@ -27,13 +27,13 @@ func readMatchingFiles(t *testing.T, pattern string) (content []byte) {
 }
 
 func TestEveryTableHasBound(t *testing.T) {
-	document, tests := readMatchingFiles(t, "../../docs/guide/data-model.md"), readMatchingFiles(t, "*_test.go")
+	document, tests := readMatchingFiles(t, "../../docs/internals/records.md"), readMatchingFiles(t, "*_test.go")
 	tables := regexp.MustCompile(`\b(table\w+) += '(.)'`).FindAllStringSubmatch(string(readMatchingFiles(t, "*.go")), -1)
 	require.NotEmpty(t, tables)
 	for _, table := range tables {
 		pattern := "(?m)^\\|[^|]*`" + regexp.QuoteMeta(table[2]) + "`[^|]*\\|[^|]+\\| [^|]+ \\| `(Test\\w+)` \\|$"
 		row := regexp.MustCompile(pattern).FindSubmatch(document)
-		require.NotNil(t, row, "%s needs a bound and a test in the section Records of docs/guide/data-model.md", table[1])
+		require.NotNil(t, row, "%s needs a bound and a test in docs/internals/records.md", table[1])
 		isDefined := regexp.MustCompile(`func ` + string(row[1]) + `\(`).Match(tests)
 		require.True(t, isDefined, "%s, the test of %s, does not exist", row[1], table[1])
 	}
