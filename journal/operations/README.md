@@ -29,3 +29,4 @@ Set-up, health checks and releases. [The main index](../README.md) lists the key
 | [2940-protocol-version-1-accepts-few-writes](2940-protocol-version-1-accepts-few-writes.md) | Under protocol version 1, a cluster accepts only what cannot wait for the switch |
 | [2410-slow-members](2410-slow-members.md) | How `status` and the alerts name the members that delay the quorum |
 | [2981-test-of-protocol-version-1](2981-test-of-protocol-version-1.md) | A test of the refusals under protocol version 1 and of the way back, with the released programs |
+| [3141-what-the-manual-omits](3141-what-the-manual-omits.md) | Which content left the manual and the changelog, and where it is |
