@@ -94,17 +94,14 @@ test-clusters-split: test-clusters test-end-to-end-run test-end-to-end-skip
 test-end-to-end-%:
 	go test -timeout 30m $(CLUSTER_TEST_FLAGS) -$* '^Test[A-Q]' ./internal/testing/endtoend
 
-# Each upgrades a cluster of a released binary to this tree's, and needs a git clone that has its commit: test-upgrade
-# from v0.4.0, and test-upgrade-exchange from v0.5.0 to a build with the tag exchange, which has another client protocol.
+# Upgrades clusters of v0.5.0 and v0.4.0 to this tree's binary. Needs a git clone that has their commits.
 RELEASED_BINARY := $(PEER_DIRECTORY)/heptad-1a3c190430d9fc6ad2821f4d9c53b28bbe08d7e6
 EARLIER_BINARY := $(PEER_DIRECTORY)/heptad-ef215f95bc2e42e080e2b5202992eba7655ad6b8
-UPGRADE_TEST = -count=1 -timeout 20m -run '^TestReleased' ./internal/testing/endtoend/upgrade
-.PHONY: install-released test-upgrade test-upgrade-exchange
-install-released: $(EARLIER_BINARY)
+.PHONY: install-released test-upgrade
+install-released: $(RELEASED_BINARY) $(EARLIER_BINARY)
 test-upgrade: install-released
-	go test $(UPGRADE_TEST) -earlier-binary "$(EARLIER_BINARY)"
-test-upgrade-exchange: $(RELEASED_BINARY)
-	go test -v -tags exchange $(UPGRADE_TEST) -released-binary "$(RELEASED_BINARY)"
+	go test -count=1 -timeout 20m -run '^TestReleased' $(UPGRADE_TEST_FLAGS) ./internal/testing/endtoend/upgrade \
+		-released-binary "$(RELEASED_BINARY)" -earlier-binary "$(EARLIER_BINARY)"
 $(RELEASED_BINARY) $(EARLIER_BINARY): $(PEER_DIRECTORY)/heptad-%:
 	set -e; source_directory=$$(mktemp -d); trap 'rm -rf "$$source_directory"' EXIT; \
 	git archive --output "$$source_directory/source.tar" $*; \
@@ -225,9 +222,9 @@ $(FUZZ_TARGETS): fuzz/%: build-fuzz
 
 # Needs a C compiler. The default packages have goroutines or locks; the slowest come first. Reports go to files, so that
 # a race in a server process that a test kills fails this target too.
-RACE_PACKAGES ?= $(addprefix ./internal/server/,agent/... replica csi/... gateway issuer jwtlogin monitoring reload rotator/... vaultdata) \
+RACE_PACKAGES ?= $(addprefix ./internal/server/,agent/... replica csi/... gateway issuer jwtlogin leases monitoring reload rotator/... vaultdata) \
 	$(addprefix ./internal/,state/mvcc base/... crypto/... network/... storage/... \
-	cli/delivery cli/oidclogin $(addprefix core/,frontend gateway node terminator watching) protocol/membership protocol/operation)
+	cli/delivery cli/oidclogin $(addprefix core/,node responder watching) protocol/membership protocol/operation)
 # Under the detector, these tests miss the deadlines of large requests or short certificates, or compute for minutes.
 RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog TestWritesBeyondCapacityAreRefusedWithoutEffect \
 	TestCheckpointThatWaitsForAuditSpoolReportsFullDisk TestAuditEntriesSurviveFullDisksAndRestart \

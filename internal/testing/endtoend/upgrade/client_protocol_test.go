@@ -9,12 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 )
 
-// The three groups in which replicas are upgraded. The first includes the primary.
+// The three groups of replicas in the procedure of CHANGELOG.md. The first includes the primary.
 var firstMembers, middleMembers, lastMembers = []int{0, 1}, []int{2, 3, 4}, []int{5, 6}
 
 // upgradeFirstReplicas leaves old clients a quorum, whose writes both builds execute.
@@ -61,9 +60,6 @@ func (f *releasedFixture) requireVersionError(binaryPath, expected string) {
 func TestReleasedClusterUpgradesUnderLoadAndGoesBack(t *testing.T) {
 	const tooOld = "the server needs a later version than this process's wire version 4; upgrade this process"
 	const tooNew = "the server has only earlier versions than this process's wire version 5; upgrade the server"
-	if !buildinfo.UsesExchange {
-		t.Skip("this build has the released client protocol: run `make test-upgrade-exchange`")
-	}
 	f := startReleasedCluster(t, *releasedBinary)
 	f.requireOutput(f.oldBinary, 0, "kv", "put", deliveredKey, "first")
 	oldAgent, newAgent := f.startAgent(f.oldBinary), f.startAgent(f.newBinary)

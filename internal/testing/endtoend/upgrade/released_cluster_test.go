@@ -63,7 +63,7 @@ func createReleasedCluster(t *testing.T, binaryPath string) string {
 // startReleasedCluster returns a serving cluster whose processes all run oldBinary.
 func startReleasedCluster(t *testing.T, oldBinary string) *releasedFixture {
 	if oldBinary == "" {
-		t.Skip("the flag with the released binary is not set: run `make test-upgrade test-upgrade-exchange`")
+		t.Skip("the flag with the released binary is not set: run `make test-upgrade`")
 	}
 	newBinary, err := exec.LookPath("heptad")
 	require.NoError(t, err)
