@@ -903,13 +903,14 @@ func (x *BlockReference) GetDigest() []byte {
 
 // BlockRequest asks for a block and up to ancestor_count of its ancestors, newest first (O7).
 type BlockRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Sequence       uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Digest         []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	AncestorCount  uint32                 `protobuf:"varint,3,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
-	MissingIndexes []uint32               `protobuf:"varint,4,rep,packed,name=missing_indexes,json=missingIndexes,proto3" json:"missing_indexes,omitempty"` // The omitted requests of a compact proposal that the sender lacks (O10).
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Sequence             uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Digest               []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	AncestorCount        uint32                 `protobuf:"varint,3,opt,name=ancestor_count,json=ancestorCount,proto3" json:"ancestor_count,omitempty"`
+	MissingIndexes       []uint32               `protobuf:"varint,4,rep,packed,name=missing_indexes,json=missingIndexes,proto3" json:"missing_indexes,omitempty"`              // The omitted requests of a compact proposal that the sender lacks (O10).
+	AcceptsMissingBodies bool                   `protobuf:"varint,5,opt,name=accepts_missing_bodies,json=acceptsMissingBodies,proto3" json:"accepts_missing_bodies,omitempty"` // The answer may be MissingBodies, which v0.5.0 and earlier do not know.
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *BlockRequest) Reset() {
@@ -970,6 +971,66 @@ func (x *BlockRequest) GetMissingIndexes() []uint32 {
 	return nil
 }
 
+func (x *BlockRequest) GetAcceptsMissingBodies() bool {
+	if x != nil {
+		return x.AcceptsMissingBodies
+	}
+	return false
+}
+
+// MissingBodies answers a BlockRequest with only the requests at its missing_indexes (O10).
+type MissingBodies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Block         *BlockReference        `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Requests      [][]byte               `protobuf:"bytes,2,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingBodies) Reset() {
+	*x = MissingBodies{}
+	mi := &file_heptad_v1_peer_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingBodies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingBodies) ProtoMessage() {}
+
+func (x *MissingBodies) ProtoReflect() protoreflect.Message {
+	mi := &file_heptad_v1_peer_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingBodies.ProtoReflect.Descriptor instead.
+func (*MissingBodies) Descriptor() ([]byte, []int) {
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MissingBodies) GetBlock() *BlockReference {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *MissingBodies) GetRequests() [][]byte {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
 // Checkpoint states the digest of the whole state after one block.
 type Checkpoint struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -984,7 +1045,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[14]
+	mi := &file_heptad_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1057,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[14]
+	mi := &file_heptad_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1070,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Checkpoint) GetSequence() uint64 {
@@ -1084,7 +1145,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[15]
+	mi := &file_heptad_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1157,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[15]
+	mi := &file_heptad_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1170,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Status) GetEpoch() uint64 {
@@ -1313,7 +1374,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[16]
+	mi := &file_heptad_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1386,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[16]
+	mi := &file_heptad_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1399,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogRequest) GetFirstSequence() uint64 {
@@ -1373,7 +1434,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[17]
+	mi := &file_heptad_v1_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1446,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[17]
+	mi := &file_heptad_v1_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1459,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogResponse) GetBlocks() [][]byte {
@@ -1426,7 +1487,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[18]
+	mi := &file_heptad_v1_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1499,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[18]
+	mi := &file_heptad_v1_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1512,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{18}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotRequest) GetSequence() uint64 {
@@ -1479,7 +1540,7 @@ type SnapshotResponse struct {
 
 func (x *SnapshotResponse) Reset() {
 	*x = SnapshotResponse{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	mi := &file_heptad_v1_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1552,7 @@ func (x *SnapshotResponse) String() string {
 func (*SnapshotResponse) ProtoMessage() {}
 
 func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[19]
+	mi := &file_heptad_v1_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1565,7 @@ func (x *SnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{19}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotResponse) GetSequence() uint64 {
@@ -1540,7 +1601,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[20]
+	mi := &file_heptad_v1_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1613,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[20]
+	mi := &file_heptad_v1_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1626,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{20}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RepairRequest) GetId() uint64 {
@@ -1599,7 +1660,7 @@ type RepairResponse struct {
 
 func (x *RepairResponse) Reset() {
 	*x = RepairResponse{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[21]
+	mi := &file_heptad_v1_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1672,7 @@ func (x *RepairResponse) String() string {
 func (*RepairResponse) ProtoMessage() {}
 
 func (x *RepairResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[21]
+	mi := &file_heptad_v1_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1685,7 @@ func (x *RepairResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairResponse.ProtoReflect.Descriptor instead.
 func (*RepairResponse) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{21}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RepairResponse) GetId() uint64 {
@@ -1666,6 +1727,7 @@ type PeerMessage struct {
 	//	*PeerMessage_SnapshotRequest
 	//	*PeerMessage_SnapshotResponse
 	//	*PeerMessage_BodyRequest
+	//	*PeerMessage_MissingBodies
 	//	*PeerMessage_NextMemberList
 	//	*PeerMessage_RepairRequest
 	//	*PeerMessage_RepairResponse
@@ -1676,7 +1738,7 @@ type PeerMessage struct {
 
 func (x *PeerMessage) Reset() {
 	*x = PeerMessage{}
-	mi := &file_heptad_v1_peer_proto_msgTypes[22]
+	mi := &file_heptad_v1_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1750,7 @@ func (x *PeerMessage) String() string {
 func (*PeerMessage) ProtoMessage() {}
 
 func (x *PeerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_peer_proto_msgTypes[22]
+	mi := &file_heptad_v1_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1763,7 @@ func (x *PeerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMessage.ProtoReflect.Descriptor instead.
 func (*PeerMessage) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{22}
+	return file_heptad_v1_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PeerMessage) GetBody() isPeerMessage_Body {
@@ -1891,6 +1953,15 @@ func (x *PeerMessage) GetBodyRequest() *BodyRequest {
 	return nil
 }
 
+func (x *PeerMessage) GetMissingBodies() *MissingBodies {
+	if x != nil {
+		if x, ok := x.Body.(*PeerMessage_MissingBodies); ok {
+			return x.MissingBodies
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetNextMemberList() *NextMemberList {
 	if x != nil {
 		if x, ok := x.Body.(*PeerMessage_NextMemberList); ok {
@@ -2002,6 +2073,10 @@ type PeerMessage_BodyRequest struct {
 	BodyRequest *BodyRequest `protobuf:"bytes,20,opt,name=body_request,json=bodyRequest,proto3,oneof"`
 }
 
+type PeerMessage_MissingBodies struct {
+	MissingBodies *MissingBodies `protobuf:"bytes,21,opt,name=missing_bodies,json=missingBodies,proto3,oneof"`
+}
+
 type PeerMessage_NextMemberList struct {
 	NextMemberList *NextMemberList `protobuf:"bytes,30,opt,name=next_member_list,json=nextMemberList,proto3,oneof"`
 }
@@ -2053,6 +2128,8 @@ func (*PeerMessage_SnapshotRequest) isPeerMessage_Body() {}
 func (*PeerMessage_SnapshotResponse) isPeerMessage_Body() {}
 
 func (*PeerMessage_BodyRequest) isPeerMessage_Body() {}
+
+func (*PeerMessage_MissingBodies) isPeerMessage_Body() {}
 
 func (*PeerMessage_NextMemberList) isPeerMessage_Body() {}
 
@@ -2124,12 +2201,16 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\adigests\x18\x01 \x03(\fR\adigests\"D\n" +
 	"\x0eBlockReference\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"\x92\x01\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\"\xc8\x01\n" +
 	"\fBlockRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12%\n" +
 	"\x0eancestor_count\x18\x03 \x01(\rR\rancestorCount\x12'\n" +
-	"\x0fmissing_indexes\x18\x04 \x03(\rR\x0emissingIndexes\"\xb9\x01\n" +
+	"\x0fmissing_indexes\x18\x04 \x03(\rR\x0emissingIndexes\x124\n" +
+	"\x16accepts_missing_bodies\x18\x05 \x01(\bR\x14acceptsMissingBodies\"\\\n" +
+	"\rMissingBodies\x12/\n" +
+	"\x05block\x18\x01 \x01(\v2\x19.heptad.v1.BlockReferenceR\x05block\x12\x1a\n" +
+	"\brequests\x18\x02 \x03(\fR\brequests\"\xb9\x01\n" +
 	"\n" +
 	"Checkpoint\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
@@ -2192,7 +2273,7 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x01(\fR\x04keys\"8\n" +
 	"\x0eRepairResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
-	"\x06values\x18\x02 \x01(\fR\x06values\"\x97\n" +
+	"\x06values\x18\x02 \x01(\fR\x06values\"\xda\n" +
 	"\n" +
 	"\vPeerMessage\x12.\n" +
 	"\abinding\x18\x01 \x01(\v2\x12.heptad.v1.BindingH\x00R\abinding\x12'\n" +
@@ -2218,7 +2299,8 @@ const file_heptad_v1_peer_proto_rawDesc = "" +
 	"\x0fexecuted_answer\x18\x11 \x01(\v2\x19.heptad.v1.BlockReferenceH\x00R\x0eexecutedAnswer\x12G\n" +
 	"\x10snapshot_request\x18\x12 \x01(\v2\x1a.heptad.v1.SnapshotRequestH\x00R\x0fsnapshotRequest\x12J\n" +
 	"\x11snapshot_response\x18\x13 \x01(\v2\x1b.heptad.v1.SnapshotResponseH\x00R\x10snapshotResponse\x12;\n" +
-	"\fbody_request\x18\x14 \x01(\v2\x16.heptad.v1.BodyRequestH\x00R\vbodyRequest\x12E\n" +
+	"\fbody_request\x18\x14 \x01(\v2\x16.heptad.v1.BodyRequestH\x00R\vbodyRequest\x12A\n" +
+	"\x0emissing_bodies\x18\x15 \x01(\v2\x18.heptad.v1.MissingBodiesH\x00R\rmissingBodies\x12E\n" +
 	"\x10next_member_list\x18\x1e \x01(\v2\x19.heptad.v1.NextMemberListH\x00R\x0enextMemberList\x12A\n" +
 	"\x0erepair_request\x18( \x01(\v2\x18.heptad.v1.RepairRequestH\x00R\rrepairRequest\x12D\n" +
 	"\x0frepair_response\x18) \x01(\v2\x19.heptad.v1.RepairResponseH\x00R\x0erepairResponseB\x06\n" +
@@ -2242,7 +2324,7 @@ func file_heptad_v1_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_heptad_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_heptad_v1_peer_proto_goTypes = []any{
 	(Phase)(0),                // 0: heptad.v1.Phase
 	(*Block)(nil),             // 1: heptad.v1.Block
@@ -2259,25 +2341,26 @@ var file_heptad_v1_peer_proto_goTypes = []any{
 	(*BodyRequest)(nil),       // 12: heptad.v1.BodyRequest
 	(*BlockReference)(nil),    // 13: heptad.v1.BlockReference
 	(*BlockRequest)(nil),      // 14: heptad.v1.BlockRequest
-	(*Checkpoint)(nil),        // 15: heptad.v1.Checkpoint
-	(*Status)(nil),            // 16: heptad.v1.Status
-	(*LogRequest)(nil),        // 17: heptad.v1.LogRequest
-	(*LogResponse)(nil),       // 18: heptad.v1.LogResponse
-	(*SnapshotRequest)(nil),   // 19: heptad.v1.SnapshotRequest
-	(*SnapshotResponse)(nil),  // 20: heptad.v1.SnapshotResponse
-	(*RepairRequest)(nil),     // 21: heptad.v1.RepairRequest
-	(*RepairResponse)(nil),    // 22: heptad.v1.RepairResponse
-	(*PeerMessage)(nil),       // 23: heptad.v1.PeerMessage
-	(*MemberSignature)(nil),   // 24: heptad.v1.MemberSignature
-	(*CertificateChain)(nil),  // 25: heptad.v1.CertificateChain
-	(*Binding)(nil),           // 26: heptad.v1.Binding
-	(*NextMemberList)(nil),    // 27: heptad.v1.NextMemberList
+	(*MissingBodies)(nil),     // 15: heptad.v1.MissingBodies
+	(*Checkpoint)(nil),        // 16: heptad.v1.Checkpoint
+	(*Status)(nil),            // 17: heptad.v1.Status
+	(*LogRequest)(nil),        // 18: heptad.v1.LogRequest
+	(*LogResponse)(nil),       // 19: heptad.v1.LogResponse
+	(*SnapshotRequest)(nil),   // 20: heptad.v1.SnapshotRequest
+	(*SnapshotResponse)(nil),  // 21: heptad.v1.SnapshotResponse
+	(*RepairRequest)(nil),     // 22: heptad.v1.RepairRequest
+	(*RepairResponse)(nil),    // 23: heptad.v1.RepairResponse
+	(*PeerMessage)(nil),       // 24: heptad.v1.PeerMessage
+	(*MemberSignature)(nil),   // 25: heptad.v1.MemberSignature
+	(*CertificateChain)(nil),  // 26: heptad.v1.CertificateChain
+	(*Binding)(nil),           // 27: heptad.v1.Binding
+	(*NextMemberList)(nil),    // 28: heptad.v1.NextMemberList
 }
 var file_heptad_v1_peer_proto_depIdxs = []int32{
 	0,  // 0: heptad.v1.Ballot.phase:type_name -> heptad.v1.Phase
 	2,  // 1: heptad.v1.Vote.ballot:type_name -> heptad.v1.Ballot
 	2,  // 2: heptad.v1.Certificate.ballot:type_name -> heptad.v1.Ballot
-	24, // 3: heptad.v1.Certificate.signatures:type_name -> heptad.v1.MemberSignature
+	25, // 3: heptad.v1.Certificate.signatures:type_name -> heptad.v1.MemberSignature
 	3,  // 4: heptad.v1.Proposal.vote:type_name -> heptad.v1.Vote
 	3,  // 5: heptad.v1.Prepare.vote:type_name -> heptad.v1.Vote
 	3,  // 6: heptad.v1.ViewChange.vote:type_name -> heptad.v1.Vote
@@ -2286,36 +2369,38 @@ var file_heptad_v1_peer_proto_depIdxs = []int32{
 	4,  // 9: heptad.v1.NewView.tip:type_name -> heptad.v1.Certificate
 	3,  // 10: heptad.v1.Equivocation.first:type_name -> heptad.v1.Vote
 	3,  // 11: heptad.v1.Equivocation.second:type_name -> heptad.v1.Vote
-	25, // 12: heptad.v1.EquivocationProof.signer_chain:type_name -> heptad.v1.CertificateChain
+	26, // 12: heptad.v1.EquivocationProof.signer_chain:type_name -> heptad.v1.CertificateChain
 	3,  // 13: heptad.v1.EquivocationProof.prepares:type_name -> heptad.v1.Vote
 	8,  // 14: heptad.v1.EquivocationProof.new_views:type_name -> heptad.v1.NewView
-	15, // 15: heptad.v1.Status.checkpoints:type_name -> heptad.v1.Checkpoint
-	3,  // 16: heptad.v1.Status.highest_vote_of_receiver:type_name -> heptad.v1.Vote
-	4,  // 17: heptad.v1.LogResponse.commit:type_name -> heptad.v1.Certificate
-	26, // 18: heptad.v1.PeerMessage.binding:type_name -> heptad.v1.Binding
-	16, // 19: heptad.v1.PeerMessage.status:type_name -> heptad.v1.Status
-	5,  // 20: heptad.v1.PeerMessage.proposal:type_name -> heptad.v1.Proposal
-	6,  // 21: heptad.v1.PeerMessage.prepare:type_name -> heptad.v1.Prepare
-	3,  // 22: heptad.v1.PeerMessage.commit:type_name -> heptad.v1.Vote
-	7,  // 23: heptad.v1.PeerMessage.view_change:type_name -> heptad.v1.ViewChange
-	8,  // 24: heptad.v1.PeerMessage.new_view:type_name -> heptad.v1.NewView
-	9,  // 25: heptad.v1.PeerMessage.equivocation:type_name -> heptad.v1.Equivocation
-	11, // 26: heptad.v1.PeerMessage.forward:type_name -> heptad.v1.Forward
-	14, // 27: heptad.v1.PeerMessage.block_request:type_name -> heptad.v1.BlockRequest
-	17, // 28: heptad.v1.PeerMessage.log_request:type_name -> heptad.v1.LogRequest
-	18, // 29: heptad.v1.PeerMessage.log_response:type_name -> heptad.v1.LogResponse
-	13, // 30: heptad.v1.PeerMessage.executed_answer:type_name -> heptad.v1.BlockReference
-	19, // 31: heptad.v1.PeerMessage.snapshot_request:type_name -> heptad.v1.SnapshotRequest
-	20, // 32: heptad.v1.PeerMessage.snapshot_response:type_name -> heptad.v1.SnapshotResponse
-	12, // 33: heptad.v1.PeerMessage.body_request:type_name -> heptad.v1.BodyRequest
-	27, // 34: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
-	21, // 35: heptad.v1.PeerMessage.repair_request:type_name -> heptad.v1.RepairRequest
-	22, // 36: heptad.v1.PeerMessage.repair_response:type_name -> heptad.v1.RepairResponse
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	13, // 15: heptad.v1.MissingBodies.block:type_name -> heptad.v1.BlockReference
+	16, // 16: heptad.v1.Status.checkpoints:type_name -> heptad.v1.Checkpoint
+	3,  // 17: heptad.v1.Status.highest_vote_of_receiver:type_name -> heptad.v1.Vote
+	4,  // 18: heptad.v1.LogResponse.commit:type_name -> heptad.v1.Certificate
+	27, // 19: heptad.v1.PeerMessage.binding:type_name -> heptad.v1.Binding
+	17, // 20: heptad.v1.PeerMessage.status:type_name -> heptad.v1.Status
+	5,  // 21: heptad.v1.PeerMessage.proposal:type_name -> heptad.v1.Proposal
+	6,  // 22: heptad.v1.PeerMessage.prepare:type_name -> heptad.v1.Prepare
+	3,  // 23: heptad.v1.PeerMessage.commit:type_name -> heptad.v1.Vote
+	7,  // 24: heptad.v1.PeerMessage.view_change:type_name -> heptad.v1.ViewChange
+	8,  // 25: heptad.v1.PeerMessage.new_view:type_name -> heptad.v1.NewView
+	9,  // 26: heptad.v1.PeerMessage.equivocation:type_name -> heptad.v1.Equivocation
+	11, // 27: heptad.v1.PeerMessage.forward:type_name -> heptad.v1.Forward
+	14, // 28: heptad.v1.PeerMessage.block_request:type_name -> heptad.v1.BlockRequest
+	18, // 29: heptad.v1.PeerMessage.log_request:type_name -> heptad.v1.LogRequest
+	19, // 30: heptad.v1.PeerMessage.log_response:type_name -> heptad.v1.LogResponse
+	13, // 31: heptad.v1.PeerMessage.executed_answer:type_name -> heptad.v1.BlockReference
+	20, // 32: heptad.v1.PeerMessage.snapshot_request:type_name -> heptad.v1.SnapshotRequest
+	21, // 33: heptad.v1.PeerMessage.snapshot_response:type_name -> heptad.v1.SnapshotResponse
+	12, // 34: heptad.v1.PeerMessage.body_request:type_name -> heptad.v1.BodyRequest
+	15, // 35: heptad.v1.PeerMessage.missing_bodies:type_name -> heptad.v1.MissingBodies
+	28, // 36: heptad.v1.PeerMessage.next_member_list:type_name -> heptad.v1.NextMemberList
+	22, // 37: heptad.v1.PeerMessage.repair_request:type_name -> heptad.v1.RepairRequest
+	23, // 38: heptad.v1.PeerMessage.repair_response:type_name -> heptad.v1.RepairResponse
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_peer_proto_init() }
@@ -2325,7 +2410,7 @@ func file_heptad_v1_peer_proto_init() {
 	}
 	file_heptad_v1_governance_proto_init()
 	file_heptad_v1_member_list_proto_init()
-	file_heptad_v1_peer_proto_msgTypes[22].OneofWrappers = []any{
+	file_heptad_v1_peer_proto_msgTypes[23].OneofWrappers = []any{
 		(*PeerMessage_Binding)(nil),
 		(*PeerMessage_BindingLapsed)(nil),
 		(*PeerMessage_Status)(nil),
@@ -2346,6 +2431,7 @@ func file_heptad_v1_peer_proto_init() {
 		(*PeerMessage_SnapshotRequest)(nil),
 		(*PeerMessage_SnapshotResponse)(nil),
 		(*PeerMessage_BodyRequest)(nil),
+		(*PeerMessage_MissingBodies)(nil),
 		(*PeerMessage_NextMemberList)(nil),
 		(*PeerMessage_RepairRequest)(nil),
 		(*PeerMessage_RepairResponse)(nil),
@@ -2356,7 +2442,7 @@ func file_heptad_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_peer_proto_rawDesc), len(file_heptad_v1_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

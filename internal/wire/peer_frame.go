@@ -11,6 +11,9 @@ import (
 const (
 	// MaxLogResponseBlockCount bounds the blocks of one LogResponse.
 	MaxLogResponseBlockCount = 2048
+	// MaxMissingBodyCount and MaxMissingBodyBytes bound a MissingBodies, which votes do not overtake.
+	MaxMissingBodyCount = 128
+	MaxMissingBodyBytes = 128 << 10
 	// maxControlMessageBytes bounds messages without blocks, requests or chunks, apart from their certificates.
 	maxControlMessageBytes = 40 << 10
 	// maxQuorumSignatureBytes bounds the signatures of one certificate, if every member has an interim key.
@@ -28,6 +31,7 @@ const (
 	blockResponseField    = 13
 	logResponseField      = 15
 	snapshotResponseField = 19
+	missingBodiesField    = 21
 	nextMemberListField   = 30
 	repairRequestField    = 40
 	repairResponseField   = 41
@@ -62,6 +66,8 @@ func checkFrameSize(frame []byte) error {
 	switch field {
 	case proposalField, forwardField, blockResponseField:
 		limit += MaxBlockBytes
+	case missingBodiesField:
+		limit += MaxMissingBodyBytes
 	case viewChangeField, newViewField:
 		limit += 2 * maxQuorumSignatureBytes
 	case nextMemberListField:

@@ -50,3 +50,4 @@ Ordering, view changes, log time and signatures. [The main index](../README.md) 
 | [1701-fetch-held-by-a-finished-transfer](1701-fetch-held-by-a-finished-transfer.md) | One identity's flood of writes deposed correct primaries (`listed-5`) |
 | [1703-slow-primary-under-load](1703-slow-primary-under-load.md) | A primary with a slow disk was not replaced under load (row 10) |
 | [2408-a-slow-primary-caused-its-own-excuse](2408-a-slow-primary-caused-its-own-excuse.md) | The requests that a Byzantine primary delayed counted as a load; the shortest round trip never expired |
+| [3040-the-primary-sent-every-body](3040-the-primary-sent-every-body.md) | Late admissions at busy backups switched compact proposals off, and filled the link of the primary |

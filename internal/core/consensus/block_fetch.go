@@ -29,6 +29,8 @@ type fetch struct {
 	compact            *operation.CompactBlock
 	presentCount       int
 	hasCompactProposal bool
+	// hasFetchedBodies reports that compact includes the requests of a wire.MissingBodies.
+	hasFetchedBodies bool
 }
 
 func (c *Core) findFetch(block Reference) *fetch {
@@ -116,7 +118,7 @@ func (c *Core) sendFetches() {
 		source := c.findReachableMember(entry.source)
 		request := &wire.BlockRequest{Sequence: entry.block.Sequence, Digest: entry.block.Digest[:]}
 		if entry.compact != nil {
-			request.MissingIndexes = c.listMissingIndexes(entry.compact)
+			request.MissingIndexes, request.AcceptsMissingBodies = c.listMissingIndexes(entry.compact), isFirstRequest
 		}
 		if entry.isParentOfFetched {
 			request.AncestorCount = uint32(entry.block.Sequence - c.head.Sequence - 1)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"github.com/rivenmoor/heptad/internal/base/tokenbucket"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -18,6 +19,11 @@ const (
 	minInlinePeriod = 250 * time.Millisecond
 	maxInlinePeriod = time.Minute
 	inlineMemory    = 4 * time.Second
+	// All periods end when their bodies exceed inlineBytesPerSecond by a burst of inlineBurstTime. Busy backups admit
+	// some request late every few seconds, so the primary would otherwise send every body to all of them
+	// (journal/consensus/3040-the-primary-sent-every-body.md).
+	inlineBytesPerSecond = 16 << 20
+	inlineBurstTime      = time.Second
 
 	// minBodyDelay is how much later than at the primary a busy backup may admit a request.
 	minBodyDelay = 10 * time.Millisecond
@@ -26,6 +32,7 @@ const (
 // inlinePolicy decides which bodies a primary sends to which backup.
 type inlinePolicy struct {
 	periods map[deliveryPath]inlinePeriod
+	budget  tokenbucket.Bucket
 	// recentBlocks is indexed by sequence number modulo its length. A fetch can arrive after the commit.
 	recentBlocks [holdBlockCount]proposedBlock
 }
@@ -86,6 +93,9 @@ func (c *Core) newProposalEncoder(vote *wire.Vote, block *operation.Block) *prop
 	for index, request := range block.Requests {
 		companies[index] = uint8(c.queue.entries[request.Digest].gatewayCompany)
 	}
+	if c.inline.budget.GetDebt(c.Clock.Now) > inlineBurstTime {
+		clear(c.inline.periods)
+	}
 	c.inline.recentBlocks[block.Sequence%holdBlockCount] = proposedBlock{digest: block.Digest, gatewayCompanies: companies}
 	return &proposalEncoder{vote: vote, block: block, gatewayCompanies: companies, messages: map[quorum.MemberSet]*wire.PeerMessage{}}
 }
@@ -95,13 +105,18 @@ func (c *Core) encodeProposal(encoder *proposalEncoder, backup int) *wire.PeerMe
 	var checked, omitted quorum.MemberSet
 	// Replicas' own commands pass no gateway, and a fetch would lengthen the pause that each membership block causes.
 	if len(block.Encoded) > maxWholeBlockBytes && !block.HasMembershipCommands() {
-		for _, company := range encoder.gatewayCompanies {
+		inlinedBytes := 0
+		for index, company := range encoder.gatewayCompanies {
 			path := deliveryPath{gatewayCompany: int(company), backup: backup}
 			if !checked.Has(path.gatewayCompany) && !c.Clock.Now.Before(c.inline.periods[path].endTime) {
 				omitted.Add(path.gatewayCompany)
 			}
 			checked.Add(path.gatewayCompany)
+			if !omitted.Has(path.gatewayCompany) {
+				inlinedBytes += len(block.Requests[index].Encoded)
+			}
 		}
+		c.inline.budget.ChargeCost(c.Clock.Now, time.Duration(inlinedBytes)*time.Second/inlineBytesPerSecond)
 	}
 	if encoder.messages[omitted] == nil {
 		proposal := &wire.Proposal{Vote: encoder.vote, Block: block.Encoded, IsCompact: omitted != 0}
@@ -117,13 +132,8 @@ func (c *Core) encodeProposal(encoder *proposalEncoder, backup int) *wire.PeerMe
 
 // holdCompactBlock keeps the primary's first compact form of a missing block, until its requests or the block arrive.
 func (c *Core) holdCompactBlock(reference Reference, compact *operation.CompactBlock) (isHeld bool) {
-	entry, heldBytes := c.findFetch(reference), 0
-	for _, other := range c.fetches {
-		if other.compact != nil {
-			heldBytes += other.compact.EncodedBytes
-		}
-	}
-	if entry == nil || entry.hasCompactProposal || heldBytes >= holdBytes {
+	entry := c.findFetch(reference)
+	if entry == nil || entry.hasCompactProposal || c.countCompactBytes() >= holdBytes {
 		return false
 	}
 	entry.compact, entry.hasCompactProposal = compact, true
@@ -132,6 +142,15 @@ func (c *Core) holdCompactBlock(reference Reference, compact *operation.CompactB
 		entry.source, entry.startTime = c.getPrimary(), c.Clock.Now.Add(c.getBodyDelay())
 	}
 	return true
+}
+
+func (c *Core) countCompactBytes() (heldBytes int) {
+	for _, entry := range c.fetches {
+		if entry.compact != nil {
+			heldBytes += entry.compact.EncodedBytes
+		}
+	}
+	return heldBytes
 }
 
 func (c *Core) getBodyDelay() time.Duration {

@@ -177,6 +177,8 @@ func (c *Core) HandleMessage(member int, message Message) {
 		c.handleBodyRequest(member, message.RequestDigests)
 	case *wire.PeerMessage_BlockResponse:
 		c.handleFetchedBlock(member, message.Blocks[0])
+	case *wire.PeerMessage_MissingBodies:
+		c.handleFetchedBodies(member, body.MissingBodies.GetBlock(), message.Requests)
 	}
 }
 

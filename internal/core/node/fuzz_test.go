@@ -101,6 +101,7 @@ func FuzzPeerMessages(fuzz *testing.F) {
 		{Body: &wire.PeerMessage_BodyRequest{BodyRequest: &wire.BodyRequest{Digests: [][]byte{block.Digest[:]}}}},
 		{Body: &wire.PeerMessage_OwnRequest{OwnRequest: block.Requests[0].Encoded}},
 		{Body: &wire.PeerMessage_BlockRequest{BlockRequest: &wire.BlockRequest{Sequence: 1, Digest: block.Digest[:], AncestorCount: 1}}},
+		{Body: &wire.PeerMessage_MissingBodies{MissingBodies: &wire.MissingBodies{Block: &wire.BlockReference{Sequence: 1}}}},
 		{Body: &wire.PeerMessage_BlockResponse{BlockResponse: block.Encoded}},
 		{Body: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{FirstSequence: 1, LastSequence: 1}}},
 		{Body: &wire.PeerMessage_LogResponse{LogResponse: &wire.LogResponse{Blocks: [][]byte{block.Encoded}, Commit: commit}}},

@@ -56,6 +56,8 @@ func (n *Node) decodeBodies(message *consensus.Message) error {
 		return err
 	case *wire.PeerMessage_BlockResponse:
 		return decodeProposedBlock(body.BlockResponse)
+	case *wire.PeerMessage_MissingBodies:
+		return n.decodePeerRequests(message, body.MissingBodies.GetRequests(), wire.MaxMissingBodyCount)
 	case *wire.PeerMessage_LogResponse:
 		for _, encoded := range body.LogResponse.GetBlocks() {
 			block, err := operation.DecodeCommittedBlock(encoded, n.genesis.ClusterID)
@@ -68,11 +70,11 @@ func (n *Node) decodeBodies(message *consensus.Message) error {
 		if err := decodeRequestDigests(message, body.Forward.GetDigests()); err != nil {
 			return err
 		}
-		return n.decodePeerRequests(message, body.Forward.GetRequests())
+		return n.decodePeerRequests(message, body.Forward.GetRequests(), consensus.MaxForwardRequestCount)
 	case *wire.PeerMessage_BodyRequest:
 		return decodeRequestDigests(message, body.BodyRequest.GetDigests())
 	case *wire.PeerMessage_OwnRequest:
-		return n.decodePeerRequests(message, [][]byte{body.OwnRequest})
+		return n.decodePeerRequests(message, [][]byte{body.OwnRequest}, 1)
 	case *wire.PeerMessage_Status:
 		return checkStatus(body.Status)
 	}
@@ -93,9 +95,9 @@ func decodeRequestDigests(message *consensus.Message, encodedDigests [][]byte) e
 	return nil
 }
 
-func (n *Node) decodePeerRequests(message *consensus.Message, encodedRequests [][]byte) error {
-	if len(encodedRequests) > consensus.MaxForwardRequestCount {
-		return fmt.Errorf("%d requests, limit %d", len(encodedRequests), consensus.MaxForwardRequestCount)
+func (n *Node) decodePeerRequests(message *consensus.Message, encodedRequests [][]byte, maxCount int) error {
+	if len(encodedRequests) > maxCount {
+		return fmt.Errorf("%d requests, limit %d", len(encodedRequests), maxCount)
 	}
 	copies := make([][]byte, len(encodedRequests))
 	for index, encoded := range encodedRequests {

@@ -55,7 +55,7 @@ func (n *Node) serveBlocks(member int, request *wire.BlockRequest) {
 		if encoded == nil || !n.canServe(member) || next.Sequence > n.getServableSequence(member) {
 			return
 		}
-		n.sendServed(member, &wire.PeerMessage{Body: &wire.PeerMessage_BlockResponse{BlockResponse: encoded}})
+		n.sendServed(member, consensus.BuildBlockResponse(request, encoded))
 		next, byteCount = consensus.Reference{Sequence: next.Sequence - 1, Digest: parent}, byteCount+len(encoded)
 	}
 }

@@ -21,6 +21,8 @@ type directWriter struct {
 	interval time.Duration
 	// isWithheld, if not nil, selects the members that do not receive the next request.
 	isWithheld func(member int) bool
+	// getAdmissionDelay, if not nil, returns how much later than its link's latency member receives the next request.
+	getAdmissionDelay func(member int) time.Duration
 	// alterEncoding, if not nil, returns what member receives instead of encoded.
 	alterEncoding func(member int, encoded []byte) []byte
 	hasSentChain  bool
@@ -57,7 +59,11 @@ func (w *directWriter) startPut() *Write {
 		if w.alterEncoding != nil {
 			encoded = w.alterEncoding(target.member, encoded)
 		}
-		receiver.scheduleAfter(s.drawLinkLatency(nil, receiver), func() {
+		delay := s.drawLinkLatency(nil, receiver)
+		if w.getAdmissionDelay != nil {
+			delay += w.getAdmissionDelay(target.member)
+		}
+		receiver.scheduleAfter(delay, func() {
 			if admission := receiver.node.AdmitRequest(encoded, receiver.readClock()); admission.Err == nil {
 				receiver.handleEvent(admission.RequestReceived)
 			}

@@ -45,6 +45,58 @@ func TestO10PrimarySendsFewBytesPerWrite(t *testing.T) {
 	})
 }
 
+// Each backup admits one write in 100 late, as a busy one does. All bodies would be 48 MB per second.
+func TestO10BusyBackupsCostThePrimaryFewBytes(t *testing.T) {
+	t.Parallel()
+	const duration = 2 * time.Second
+	s, writer := startClusterOnSites(t, 0)
+	s.options.ValuePaddingBytes, writer.interval = 16<<10, 2*time.Millisecond
+	writer.getAdmissionDelay = func(member int) time.Duration {
+		if member != s.GetPrimary() && s.workloadRandom.IntN(100) == 0 {
+			return 200 * time.Millisecond
+		}
+		return 0
+	}
+	writer.measureLatencies(t, time.Second) // This takes the burst of the primary's budget.
+	traffic := countPeerTraffic(s)
+	latencies := writer.measureLatencies(t, duration)
+	bytesPerSecond := traffic.primaryBytes / int(duration.Seconds())
+	t.Logf("primary_bytes_per_second=%d median=%s longest=%s %v", bytesPerSecond, latencies[len(latencies)/2],
+		slices.Max(latencies), traffic.messageCounts)
+	require.Less(t, bytesPerSecond, 24<<20)
+	require.Greater(t, traffic.messageCounts["missing_bodies"], 10*traffic.messageCounts["block_response"])
+	require.Less(t, slices.Max(latencies), 200*time.Millisecond)
+	require.Empty(t, s.GetNotices(node.NoticeMessageRejected))
+	require.Empty(t, s.GetNotices(node.NoticePrimarySuspected))
+}
+
+// The primary answers member 1 with the body of another request, so that member fetches the block from a backup.
+func TestO10WrongMissingBodyIsNotUsed(t *testing.T) {
+	t.Parallel()
+	s, writer := startClusterOnSites(t, 0)
+	otherRequest, alteredCount, writeCount := writer.startPut().Request, 0, 0
+	s.AddFilter(func(packet Packet) bool {
+		if packet.Message.GetMissingBodies() == nil {
+			return true
+		}
+		packet.Message = packet.Message.CloneVT()
+		packet.Message.GetMissingBodies().Requests = [][]byte{otherRequest.Encoded}
+		alteredCount++
+		s.Inject(packet)
+		return false
+	})
+	writer.interval, writer.isWithheld = time.Millisecond, func(member int) bool {
+		if member == 1 {
+			writeCount++
+		}
+		return member == 1 && writeCount == 50
+	}
+	writer.measureLatencies(t, 100*time.Millisecond)
+	sequence := s.GetCommittedSequence()
+	require.NoError(t, s.RunUntil(time.Second, func() bool { return s.GetStatus(1).ExecutedSequence >= sequence }))
+	require.Equal(t, 1, alteredCount)
+}
+
 // With two members down, every block needs the member from which the bodies are withheld.
 func TestO10GatewayThatWithholdsBodiesDelaysFewWrites(t *testing.T) {
 	t.Parallel()

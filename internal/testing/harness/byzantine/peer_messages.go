@@ -186,7 +186,8 @@ func (n *wrappedNode) denyProgress(active *replicaActivation, original *wire.Pee
 			active.countEffects("omitted_locks", 1)
 			return &wire.PeerMessage{Body: &wire.PeerMessage_ViewChange{ViewChange: &wire.ViewChange{Vote: vote}}}
 		}
-	case *wire.PeerMessage_BlockResponse, *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotResponse, *wire.PeerMessage_ExecutedAnswer:
+	case *wire.PeerMessage_BlockResponse, *wire.PeerMessage_MissingBodies, *wire.PeerMessage_LogResponse,
+		*wire.PeerMessage_SnapshotResponse, *wire.PeerMessage_ExecutedAnswer:
 		active.countEffects("dropped_responses", 1)
 		return nil
 	}
