@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/rivenmoor/heptad/internal/testing/harness/fleet"
 	"github.com/rivenmoor/heptad/internal/testing/harness/history"
@@ -62,36 +61,24 @@ type SecondCount struct {
 	Count  int `json:"count"`
 }
 
-// latenessTally accumulates a Lateness.
-type latenessTally struct {
-	errorCount, generatorLagCount int
-	countBySecond                 map[int]int
-}
-
-func (t *FleetTally) addLateTiming(tally *latenessTally, timing history.Timing) {
-	if tally.countBySecond == nil {
-		tally.countBySecond = map[int]int{}
+func (t *intervalTally) countLateOperation(class history.Class, second int) {
+	if t.lateCountsBySecond[class] == nil {
+		t.lateCountsBySecond[class] = map[int]int{}
 	}
-	tally.countBySecond[int(timing.IntendedTime/time.Second)]++
-	withoutLag := timing
-	withoutLag.EndTime -= max(0, timing.SendTime-timing.IntendedTime)
-	if timing.Outcome != history.Answered {
-		tally.errorCount++
-	} else if t.isWithinDeadline(withoutLag) {
-		tally.generatorLagCount++
-	}
+	t.lateCountsBySecond[class][second]++
 }
 
 func (t *intervalTally) buildLateness(class history.Class) Lateness {
-	tally := t.late[class]
-	late := Lateness{ErrorCount: tally.errorCount, GeneratorLagCount: tally.generatorLagCount, ByCompany: map[string]int{}}
+	late, countBySecond := Lateness{ByCompany: map[string]int{}}, t.lateCountsBySecond[class]
 	for company, counts := range t.shares {
-		if count := counts[class].count - counts[class].onTimeCount; count > 0 {
+		if count := counts[class].countLate(); count > 0 {
 			late.Count, late.ByCompany[fleet.FormatCompanyName(company)] = late.Count+count, count
 		}
+		late.ErrorCount += counts[class][unanswered]
+		late.GeneratorLagCount += counts[class][lateByGeneratorLag]
 	}
-	for _, second := range slices.Sorted(maps.Keys(tally.countBySecond)) {
-		late.WorstSeconds = append(late.WorstSeconds, SecondCount{Second: second, Count: tally.countBySecond[second]})
+	for _, second := range slices.Sorted(maps.Keys(countBySecond)) {
+		late.WorstSeconds = append(late.WorstSeconds, SecondCount{Second: second, Count: countBySecond[second]})
 	}
 	slices.SortStableFunc(late.WorstSeconds, func(a, b SecondCount) int { return cmp.Compare(b.Count, a.Count) })
 	late.WorstSeconds = late.WorstSeconds[:min(len(late.WorstSeconds), listedSecondCount)]

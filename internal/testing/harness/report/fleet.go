@@ -44,6 +44,8 @@ type CompanyFigures struct {
 type DeadlineShare struct {
 	Worst     float64                       `json:"worst"`
 	ByCompany map[string]map[string]float64 `json:"by_company"`
+	// WorstWithoutLag is Worst with each latency counted from the actual send, and not from the intended one.
+	WorstWithoutLag float64 `json:"worst_without_lag"`
 }
 
 // ClassLatency is the latency of one class together with the network's floor.
@@ -72,8 +74,10 @@ func (r *Report) addFleetVerdicts(prefix string, figures CompanyFigures, expect 
 
 // writeTable writes one row for each company.
 func (f CompanyFigures) writeTable(output io.Writer, title string, stealCores float64) {
-	fmt.Fprintf(output, "%s: worst share %.3f%%; cores: hosts %.1f, harness %.1f, steal %.2f\n%-5s %5s %8s %6s",
-		title, 100*f.DeadlineShare.Worst, f.GeneratorCPUCores, f.HarnessCPUCores, stealCores, "", "cores", "gateways", "Mbit/s")
+	fmt.Fprintf(output, "%s: worst share %.3f%%, or %.3f%% without the generators' lag; ",
+		title, 100*f.DeadlineShare.Worst, 100*f.DeadlineShare.WorstWithoutLag)
+	fmt.Fprintf(output, "cores: hosts %.1f, harness %.1f, steal %.2f\n%-5s %5s %8s %6s",
+		f.GeneratorCPUCores, f.HarnessCPUCores, stealCores, "", "cores", "gateways", "Mbit/s")
 	for class := range history.ClassCount {
 		fmt.Fprintf(output, " | %13s %5s %5s %5s", class.String()+"%", "floor", "p50", "p99")
 	}

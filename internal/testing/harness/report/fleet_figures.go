@@ -65,7 +65,7 @@ func (t *FleetTally) FillReport(result *Report) {
 
 func (t *intervalTally) buildFigures(stallsMs [history.ClassCount][]int32) CompanyFigures {
 	figures := CompanyFigures{
-		DeadlineShare:  &DeadlineShare{Worst: 1, ByCompany: map[string]map[string]float64{}},
+		DeadlineShare:  &DeadlineShare{Worst: 1, WorstWithoutLag: 1, ByCompany: map[string]map[string]float64{}},
 		LatencyByClass: map[string]ClassLatency{}, LatencyByCompany: map[string]map[string]ClassLatency{},
 	}
 	for company, countsByClass := range t.shares {
@@ -73,11 +73,14 @@ func (t *intervalTally) buildFigures(stallsMs [history.ClassCount][]int32) Compa
 		figures.DeadlineShare.ByCompany[name] = shares
 		for class := range history.ClassCount {
 			counts := countsByClass[class]
-			if counts.count == 0 {
+			count := counts[onTime] + counts.countLate()
+			if count == 0 {
 				continue
 			}
-			shares[class.String()] = float64(counts.onTimeCount) / float64(counts.count)
+			shares[class.String()] = float64(counts[onTime]) / float64(count)
 			figures.DeadlineShare.Worst = min(figures.DeadlineShare.Worst, shares[class.String()])
+			shareWithoutLag := float64(counts[onTime]+counts[lateByGeneratorLag]) / float64(count)
+			figures.DeadlineShare.WorstWithoutLag = min(figures.DeadlineShare.WorstWithoutLag, shareWithoutLag)
 			if len(t.latencies) > 1 {
 				latencies[class.String()] = t.latencies[company][class].buildClassLatency()
 				figures.LatencyByCompany[name] = latencies

@@ -68,7 +68,26 @@ func (t *deadlineTally) buildClassLatency() ClassLatency {
 
 type deadlineTallies [history.ClassCount]deadlineTally
 
-type shareCounts [history.ClassCount]struct{ count, onTimeCount int }
+// timeliness is how an operation relates to its deadline.
+type timeliness int
+
+const (
+	onTime timeliness = iota
+	// lateByGeneratorLag would have been on time if the generator had sent the operation at its intended time.
+	lateByGeneratorLag
+	answeredLate
+	unanswered
+	timelinessCount
+)
+
+// timelinessCounts is indexed by timeliness.
+type timelinessCounts [timelinessCount]int
+
+func (c timelinessCounts) countLate() int {
+	return c[lateByGeneratorLag] + c[answeredLate] + c[unanswered]
+}
+
+type shareCounts [history.ClassCount]timelinessCounts
 
 // intervalTally accumulates the operations that were intended from start until end.
 type intervalTally struct {
@@ -77,16 +96,12 @@ type intervalTally struct {
 	shares       []shareCounts
 	latencies    []deadlineTallies
 	refusalCount int
-	// late is filled only for a phase.
-	late [history.ClassCount]latenessTally
+	// lateCountsBySecond is indexed by class, and filled only for a phase.
+	lateCountsBySecond [history.ClassCount]map[int]int
 }
 
-func (t *intervalTally) addTiming(timing history.Timing, floorMs float64, isOnTime bool) {
-	counts := &t.shares[timing.Company][timing.Class]
-	counts.count++
-	if isOnTime {
-		counts.onTimeCount++
-	}
+func (t *intervalTally) addTiming(timing history.Timing, floorMs float64, verdict timeliness) {
+	t.shares[timing.Company][timing.Class][verdict]++
 	if timing.Outcome == history.Refused {
 		t.refusalCount++
 	}
@@ -185,6 +200,20 @@ func (t *FleetTally) isWithinDeadline(timing history.Timing) bool {
 	return convertToMs(timing.EndTime-timing.IntendedTime) <= deadlineMs
 }
 
+func (t *FleetTally) classifyTiming(timing history.Timing) timeliness {
+	withoutLag := timing
+	withoutLag.EndTime -= max(0, timing.SendTime-timing.IntendedTime)
+	switch {
+	case timing.Outcome != history.Answered:
+		return unanswered
+	case t.isWithinDeadline(timing):
+		return onTime
+	case t.isWithinDeadline(withoutLag):
+		return lateByGeneratorLag
+	}
+	return answeredLate
+}
+
 // AddDelivery counts a watched change, unless its watcher stopped before the deadline. start is that of the first phase.
 func (t *FleetTally) AddDelivery(delivery checker.WatchDelivery, start time.Time) {
 	timing := history.Timing{
@@ -205,13 +234,14 @@ func (t *FleetTally) AddTiming(timing history.Timing) {
 	if timing.Outcome == history.Excluded || timing.IntendedTime < 0 || timing.IntendedTime >= t.total.end {
 		return
 	}
-	isOnTime := timing.Outcome == history.Answered && t.isWithinDeadline(timing)
+	verdict := t.classifyTiming(timing)
+	isOnTime := verdict == onTime
 	phase := slices.IndexFunc(t.phases, func(phase *intervalTally) bool { return timing.IntendedTime < phase.end })
 	for _, interval := range [...]*intervalTally{t.total, t.phases[phase], t.seconds[second]} {
-		interval.addTiming(timing, t.floorsMs[second][timing.Site][timing.Class], isOnTime)
+		interval.addTiming(timing, t.floorsMs[second][timing.Site][timing.Class], verdict)
 	}
 	if !isOnTime {
-		t.addLateTiming(&t.phases[phase].late[timing.Class], timing)
+		t.phases[phase].countLateOperation(timing.Class, second)
 	}
 	if timing.Class != history.WatchClass {
 		recordDuration(t.lags, timing.SendTime-timing.IntendedTime)

@@ -86,6 +86,8 @@ func TestBreakdownDividesCoresByRoleAndLateOperationsByCause(t *testing.T) {
 		Count: 3, ErrorCount: 1, GeneratorLagCount: 1, ByCompany: map[string]int{"org1": 3},
 		WorstSeconds: []SecondCount{{Second: 2, Count: 2}, {Second: 1, Count: 1}},
 	}}, breakdown.Late)
+	require.Equal(t, 0.25, result.DeadlineShare.Worst)
+	require.Equal(t, 0.5, result.DeadlineShare.WorstWithoutLag)
 	expected := RoleUsage{
 		ProcessCount:    2,
 		CPUCores:        4,
