@@ -1,4 +1,4 @@
-// Package assembler is a gateway: it sends each request of many hosts to every member, on one link per member, and
+// Package assembler is a gateway: it sends each request of many hosts to the members, on one link per member, and
 // assembles their statements into one reply (Q2). It holds no key, so it can only delay (G2), and no safety rule
 // depends on it.
 //
@@ -46,6 +46,8 @@ type Statistics struct {
 	RequestCount, RefusedCount, FailedCount uint64
 	// RowCount counts the rows that were sent, and LaterRoundCount those among them that ask a member again.
 	RowCount, LaterRoundCount uint64
+	// WidenedCount counts the requests that have needed a member that they had omitted (Q5).
+	WidenedCount uint64
 	// ReplyCount counts the turns in which a host was sent anything, per host.
 	ReplyCount uint64
 	// DroppedNoticeCount counts the notices beyond a member's allowance.
@@ -74,11 +76,13 @@ type Gateway struct {
 	ranking ranking
 	// sourceTurn is the rank of the last source that was not the own member.
 	sourceTurn int
-	hosts      map[uint32]*Host
-	lastRoute  uint32
-	requests   requestTable
-	admission  admission
-	results    resultCache
+	// omissionTurn counts the requests that could omit members.
+	omissionTurn int
+	hosts        map[uint32]*Host
+	lastRoute    uint32
+	requests     requestTable
+	admission    admission
+	results      resultCache
 	// fetches has the latest fetch of each query, by its digest.
 	fetches map[wire.Digest]fetch
 

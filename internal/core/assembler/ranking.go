@@ -48,6 +48,8 @@ type health struct {
 	// disagreement is the recent share of decided requests in whose quorums the member's answer had no part.
 	disagreement  float64
 	agreementTime instant
+	// omissionEndTime is omissionPeriod after another member last had to replace it (Q5).
+	omissionEndTime instant
 }
 
 func newHealth(now instant) health { return health{agreementTime: now} }

@@ -19,6 +19,8 @@ const firstReadResultMargin = 200 * time.Millisecond
 type rounds struct {
 	// asked were sent a first row on their current links, and lost on an earlier one.
 	asked, lost quorum.MemberSet
+	// omitted had room for a first row, but the quorum did not need them (Q5).
+	omitted quorum.MemberSet
 	// answered have answered the first row, and accepting have not rejected it.
 	answered, accepting quorum.MemberSet
 	// pending owe an answer to any row, and updating an update.
@@ -37,7 +39,7 @@ type rounds struct {
 
 func (r *rounds) getUnanswered() quorum.MemberSet { return r.asked &^ r.answered }
 
-// start sends an admitted request to every member, so that a fault changes no load.
+// start sends an admitted request to every member, so that a fault delays nothing. Q5 is the exception.
 func (r *request) start() {
 	g := r.gateway
 	ranking := g.getRanking()
@@ -66,7 +68,8 @@ func (r *request) start() {
 	if r.wantsAllResults {
 		r.sources = r.named
 	}
-	for member := range reachable.All() {
+	r.omitted = r.selectOmittedMembers(reachable)
+	for member := range (reachable &^ r.omitted).All() {
 		r.askFirst(member)
 	}
 	if isWrite && r.share.key != 0 {
@@ -181,17 +184,11 @@ func (r *request) advanceOpen() {
 		if r.host.flushAtEndOfTurn(); g.config.ObserveQuorumWait != nil && r.kind != callRequest {
 			g.config.ObserveQuorumWait(g.now - r.firstAnswerTime)
 		}
+		r.recordReplacedMembers()
 		r.finish(decided)
 		return
 	}
-	// The members that were too far behind to be asked are needed after all.
-	if skipped := r.named & g.statistics.LinkedMembers &^ (r.asked | r.lost); skipped != 0 && r.kind == readRequest {
-		if r.pending|r.updating == 0 || r.isLate() {
-			for member := range skipped.All() {
-				r.askFirst(member)
-			}
-		}
-	}
+	r.askRemainingMembers()
 	if r.pending|r.updating == 0 || r.isHopeless() || r.isPast(r.endTime) {
 		r.fail(wire.EndReason_END_REASON_NO_QUORUM)
 	}

@@ -155,6 +155,7 @@ func (g *Gateway) GetStatistics() Statistics {
 		total.OutvotedReadCount += core.OutvotedReadCount
 		total.OutvotedWriteCount += core.OutvotedWriteCount
 		total.FalseResultCount += core.FalseResultCount
+		total.WidenedCount += core.WidenedCount
 		total.FailedSourceCount += core.FailedSourceCount
 		for index, queue := range core.Queues {
 			total.Queues[index].Add(queue)

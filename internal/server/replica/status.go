@@ -91,6 +91,7 @@ func (r *replica) listCounters() (counters []*wire.Counter) {
 		values["gateway.outvoted_read"] = statistics.OutvotedReadCount
 		values["gateway.outvoted_write"] = statistics.OutvotedWriteCount
 		values["gateway.false_result"] = statistics.FalseResultCount
+		values["gateway.widened"] = statistics.WidenedCount
 		values["gateway.failed_source"] = statistics.FailedSourceCount
 	}
 	if !buildinfo.UsesExchange {
