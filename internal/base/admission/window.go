@@ -24,11 +24,12 @@ type WindowConfig struct {
 	TargetDuration time.Duration
 	// MaxDuration ends the slot of a holder that has not released it.
 	MaxDuration time.Duration
+	// PrefersNewest selects the order of a Queue, for waiters with a timeout that a lasting excess would reach.
+	PrefersNewest bool
 }
 
 // Window admits work whose cost falls on other processes, and infers their capacity from its duration. Sources take
-// turns, each in the order of arrival, so waiters must have no timeout that a long queue exceeds. It is safe for
-// concurrent use.
+// turns, each in the order of arrival unless WindowConfig.PrefersNewest is set. It is safe for concurrent use.
 type Window[Source comparable] struct {
 	config WindowConfig
 	queue  *Queue[Source]
@@ -43,7 +44,7 @@ type Window[Source comparable] struct {
 // NewWindow returns an empty Window.
 func NewWindow[Source comparable](config WindowConfig) *Window[Source] {
 	queue := NewQueue[Source](config.InitialSize)
-	queue.keepsOrder = true
+	queue.keepsOrder = !config.PrefersNewest
 	slowTimes, _ := simplelru.NewLRU[Source, time.Time](maxSlowSourceCount, nil) // The size is positive.
 	return &Window[Source]{
 		config: config, queue: queue, size: config.InitialSize, holderCounts: map[Source]int{}, slowTimes: slowTimes,

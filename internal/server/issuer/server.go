@@ -24,9 +24,11 @@ const (
 
 // loginWindow bounds the logins between their handshake and their response. A new host opens its channels to all
 // replicas in that time (R10), so this also paces its gateway and the replicas. TargetDuration exceeds three round
-// trips between sites, and is below the delay after which a host takes its requests for stalled.
+// trips between sites, and is below the delay after which a host takes its requests for stalled. In the order of
+// arrival, a lasting excess would admit each login shortly before its caller's deadline.
 var loginWindow = admission.WindowConfig{
 	MinSize: 32, InitialSize: 128, MaxSize: 1024, TargetDuration: 400 * time.Millisecond, MaxDuration: 5 * time.Second,
+	PrefersNewest: true,
 }
 
 // serveListener closes listener when ctx ends, and returns once every connection has ended.
