@@ -6,8 +6,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 )
 
-// An operation is refused only for its caller's deadline, for memory or in a lasting overload of the cluster, and only
-// before it was sent (F6).
+// An operation is refused only for its caller's deadline, for memory or in a lasting overload of the cluster, and a
+// write only before it was sent (F6).
 const (
 	// A lane is overloaded while its arrivals have exceeded its decisions by a quarter in each of the last
 	// overloadSampleCount samples. A sample ends with a decided batch, after loadSampleInterval and minSampleArrivalCount
@@ -39,6 +39,8 @@ const (
 	// Failed operations that are all older than backlogAge are repeated in the lowest class, so that the backlog of an
 	// overload does not prolong it.
 	backlogAge = time.Second
+	// A lasting overload refuses a failed read with a deadline once it is staleReadAge old, which covers its copy.
+	staleReadAge = 500 * time.Millisecond
 )
 
 // laneLoad compares what arrives in a lane with what leaves it.
@@ -56,6 +58,8 @@ type laneLoad struct {
 	// previousDuration is that of a batch of the previous sample. An outage lengthens the batches of one sample only.
 	previousDuration, lastDuration time.Duration
 	repetitionTime                 time.Time
+	// sweepTime is when the failed reads are next searched for those to refuse.
+	sweepTime time.Time
 }
 
 func (l *laneLoad) hasExcess() bool { return 4*l.arrivalCount > 5*l.decisionCount }
@@ -161,6 +165,9 @@ func (h *Host) advanceDeferred(current *lane) {
 		if hasTime && !lacksSpace && current.deferredCount <= maxDeferredCount {
 			break
 		}
+		if lacksSpace {
+			oldest.session.refusalTime = h.now
+		}
 		h.completeOperation(oldest, hostapi.ErrOverloaded)
 	}
 	isIdle := current.batchCount == 0 && current.queuedCount == 0
@@ -170,6 +177,23 @@ func (h *Host) advanceDeferred(current *lane) {
 	for !current.deferred.IsEmpty() && current.queuedCount < resumedCount {
 		oldest, _ := current.deferred.Peek()
 		oldest.moveToBack(oldest.getSessionFlow())
+	}
+}
+
+// refuseFailedReads ends the failed reads of a lasting overload, for which the budget has no repetition. They would time
+// out, or make later requests late once the overload has ended. It takes only those of the sessions whose unsent
+// operations are refused too, so no gateway can choose a session to fail.
+func (h *Host) refuseFailedReads(current *lane) {
+	load := &current.load
+	if current.hasWrites() || !h.isShed(current) || !load.hasLastingExcess() || !h.isDue(load.sweepTime) {
+		return
+	}
+	load.sweepTime = h.now.Add(loadSampleInterval)
+	for _, o := range current.failed.AppendItems(nil) {
+		isStale := !o.CallerDeadline.IsZero() && h.now.Sub(o.startTime) > staleReadAge
+		if isStale && !o.read.isExempt && h.now.Sub(o.session.refusalTime) < 2*throttleDuration {
+			h.completeOperation(o, hostapi.ErrOverloaded)
+		}
 	}
 }
 

@@ -141,6 +141,9 @@ func (h *Host) dispatchLanes() {
 		if !current.deferred.IsEmpty() {
 			h.advanceDeferred(current)
 		}
+		if !current.failed.IsEmpty() {
+			h.refuseFailedReads(current)
+		}
 		for canSend && !current.queue.IsEmpty() && h.hasRoom(current) && h.peekOperation(current, &current.queue) != nil {
 			h.startBatch(current, &current.queue)
 		}

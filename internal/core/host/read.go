@@ -68,7 +68,8 @@ func (h *Host) StartRead(now time.Time, session *Session, read *Read, isExempt b
 	}
 	h.statistics.ReadCount++
 	// A read of the membership precedes the revocation of a signing key.
-	read.read, read.isExempt, read.isRefusable = read, isExempt, !isExempt && query.GetMembership() == nil
+	read.read, read.isExempt = read, isExempt || query.GetMembership() != nil
+	read.isRefusable = !read.isExempt
 	h.queueOperation(&read.Operation, session, h.lanes[kind])
 }
 

@@ -49,6 +49,8 @@ type Session struct {
 	flows                    [laneKindCount]*operationFlow
 	subscriptionCount        int
 	isClosed, hasLargeValues bool
+	// refusalTime is when a lasting overload last refused one of its unsent operations.
+	refusalTime time.Time
 }
 
 // sessionSet holds the sessions and subscriptions of a host, and the changes that the members have yet to get.
