@@ -42,6 +42,8 @@ type admission struct {
 	// firstReadSpare limits classFirstReads, and spare the other bulk requests and the repeated reads.
 	spare, firstReadSpare spareCapacity
 	waiting               waitingTotals
+	// keyCheckCredit is what the admitted small reads leave for key checks, times readsPerKeyCheck.
+	keyCheckCredit int
 	// flows holds those below the classes that are not empty.
 	flows map[flowKey]*flow
 	// shares holds those with a host or a slot. heavyCosts is, by class, the open cost of those that are not light.
@@ -132,6 +134,8 @@ func (r *request) admit() {
 
 func (r *request) isSmallWrite() bool { return r.kind == writeRequest && r.class == smallWrites }
 
+func (r *request) isKeyCheck() bool { return r.kind == readRequest && r.class == smallWrites }
+
 // followsKeyCheck reports a write that skips the queue, because its key check has had a turn there. So a put is shed
 // once, while it can have had no effect.
 func (r *request) followsKeyCheck() bool {
@@ -151,7 +155,7 @@ func (h *Host) getCheckedCost() int {
 func (r *request) updateCheckedCost() {
 	if h := r.host; r.isSmallWrite() {
 		h.checkedCost = max(0, h.checkedCost-r.cost)
-	} else if r.kind == readRequest && r.class == smallWrites {
+	} else if r.isKeyCheck() {
 		h.checkedCost, h.keyCheckTime = min(h.getCheckedCost()+r.cost, wire.MaxFrameLength), r.gateway.now
 	}
 }
@@ -232,7 +236,7 @@ func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 // hasRoom does not look at whom the request names, so that none for a slow member can block its class.
 func (r *request) hasRoom(fitsWindow func(*window) bool) bool {
 	g := r.gateway
-	return r.hasSpareCapacity() && g.hasQuorumOfCreditors(func(l *link) bool {
+	return r.hasSpareCapacity() && !r.exceedsPutShare() && g.hasQuorumOfCreditors(func(l *link) bool {
 		hasLinkRoom := !l.isBacklogged(r.class) && (!r.isMediumWrite() || l.hasTimeForWrite(r.class))
 		return hasLinkRoom && fitsWindow(&l.windows[r.class])
 	})

@@ -45,6 +45,7 @@ func (r *request) start() {
 	ranking := g.getRanking()
 	g.admission.recordStart(r)
 	r.updateCheckedCost()
+	r.updatePutShare()
 	exemptCost := r.getExemptCost()
 	r.setOpenCost(r.cost)
 	r.state, r.startTime, r.endTime = open, g.now, g.now+readLifetime
