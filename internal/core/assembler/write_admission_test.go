@@ -152,3 +152,22 @@ func TestF3WriteWaitsBehindUnsentDataUnlessThatIsBulk(t *testing.T) {
 		write.checkResult(t, "value 0", 145*ms)
 	}
 }
+
+func TestF3PutsGetTheirShareWhileReadsAreRefused(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.runLoad(2, time.Second)
+	var reads, checks []*sentRequest
+	for range 1000 {
+		for range 5 {
+			checks = append(checks, f.hosts[f.random.IntN(len(f.hosts))].sendKeyCheck(&wire.HostRequest{}))
+		}
+		reads = append(reads, f.runLoad(2, ms)...)
+	}
+	f.runFor(time.Second)
+	readCount, checkCount := countWithin(reads, time.Second), countWithin(checks, time.Second)
+	if ratio := float64(readCount) / float64(checkCount); ratio < 0.8*readsPerKeyCheck || ratio > 1.2*readsPerKeyCheck {
+		t.Fatalf("F3 violated: read_count=%d key_check_count=%d, expected a ratio near %d",
+			readCount, checkCount, readsPerKeyCheck)
+	}
+}

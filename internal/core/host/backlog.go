@@ -180,8 +180,8 @@ func (h *Host) advanceDeferred(current *lane) {
 	}
 }
 
-// refuseFailedReads ends the failed reads of a lasting overload, for which the budget has no repetition. They would time
-// out, or make later requests late once the overload has ended. It takes only those of the sessions whose unsent
+// refuseFailedReads ends the failed reads of a lasting overload, for which the budget has no repetition. They would
+// time out, or make later requests late once the overload has ended. It takes only those of the sessions whose unsent
 // operations are refused too, so no gateway can choose a session to fail.
 func (h *Host) refuseFailedReads(current *lane) {
 	load := &current.load

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -215,4 +216,28 @@ func TestF6FailedKeyChecksWaitForTheEndOfTheOverload(t *testing.T) {
 	require.Zero(t, f.countRequests(func(sent sentRequest) bool { return sent.IsRepetition && sent.gateway == 0 }))
 	f.refuseRequests(0)
 	f.waitForCompletion(checks...)
+}
+
+// The budget repeats a tenth of the refused batches, so the others would wait until their deadline.
+func TestF6FailedReadsAreRefusedOnlyInSessionsWithAnExcess(t *testing.T) {
+	const timeout, interval, lightKey = 10 * time.Second, 2 * ms, testKey + "-light"
+	f := newFixture(t, localRoundTrips)
+	lightSession := f.newSession("light")
+	f.requireSuccess(f.startGet(lightSession))
+	f.reportDelay(10*ms, allMembers...)
+	f.refuseSelected(func(sent sentRequest, draw float64) bool {
+		return sent.IsRepetition || draw < 0.5 || bytes.Contains(sent.content.Reads, []byte(lightKey))
+	})
+	light := f.queueRead(lightSession, buildGet(lightKey), time.Minute)
+	f.startGets(interval, 4*time.Second)
+	var gets []*operation
+	for range 1000 {
+		gets = append(gets, f.queueRead(f.session, buildGet(testKey), timeout))
+		f.applyEffects()
+		f.runFor(interval)
+	}
+	f.startGets(interval, time.Second)
+	// The others are in the lane's one repetition, which can wait for a copy.
+	require.Greater(t, countAnswered(gets, time.Second)+countRefused(gets, time.Second), len(gets)*98/100)
+	require.False(t, light.isDone, "F6 violated: a gateway has failed the read that it chose")
 }
