@@ -42,3 +42,4 @@ The WAL, the state store and checkpoints. [The main index](../README.md) lists t
 | [1464-reserve-for-restart-on-full-disk](1464-reserve-for-restart-on-full-disk.md) | Open: a reserved segment does not make a restart on full disks readable |
 | [1870-key-file-with-another-key](1870-key-file-with-another-key.md) | The scrub overwrote the only intact copy of a key |
 | [2010-released-files-stayed-on-a-full-disk](2010-released-files-stayed-on-a-full-disk.md) | Released files of earlier checkpoints stayed on a full disk (`fix7-2`) |
+| [3041-checkpoints-limited-the-write-rate](3041-checkpoints-limited-the-write-rate.md) | A checkpoint that waits for its predecessor runs at full speed |

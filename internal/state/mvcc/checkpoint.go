@@ -38,8 +38,11 @@ type PendingCheckpoint struct {
 	// Pause, if set, is called by Persist after about every 250 microseconds of work, so that the caller can
 	// leave the core to requests. isBehind reports that a sleep could make execution wait.
 	Pause func(isBehind bool)
-	// IsUrgent is Commit.IsUrgent, and also disables Pause. It does not affect the digest.
+	// IsUrgent sets Commit.IsUrgent and DefersRelocations, and disables Pause. It does not affect the digest.
 	IsUrgent bool
+	// isQueued reports that the previous checkpoint was not durable at the Freeze. At that pace execution would soon
+	// wait, so this one is urgent too. It defers no relocation, because a lasting load would then delay erasure.
+	isQueued bool
 	database *Database
 	changes  *overlay
 }
@@ -51,9 +54,12 @@ func (d *Database) Freeze() *PendingCheckpoint {
 	defer d.mutex.Unlock()
 	d.current.overlays[0].rollBack(0)
 	pending := &PendingCheckpoint{Sequence: d.getNewestEntry().sequence, database: d, changes: d.current.overlays[0]}
+	pending.isQueued = len(d.current.overlays) > 1
 	d.current.overlays, d.current.limit = slices.Concat([]*overlay{newOverlay(pending.changes.keyCount)}, d.current.overlays), 0
 	return pending
 }
+
+func (p *PendingCheckpoint) isUnpaced() bool { return p.IsUrgent || p.isQueued }
 
 // Persist computes the digest and writes the checkpoint atomically and durably. Checkpoints are
 // persisted in the order of Freeze. After a failure the call may be repeated.
@@ -70,8 +76,8 @@ func (p *PendingCheckpoint) Persist() (*Snapshot, error) {
 
 	builder := &checkpointBuilder{pending: p, previous: previous, origins: map[*byte]*Origin{}}
 	commit := Commit{
-		Batches: builder.yieldBatches, IsUrgent: p.IsUrgent, IsBehind: builder.isBehind, AddWork: builder.addWork,
-		Summarize: d.newSummarizer(p.changes),
+		Batches: builder.yieldBatches, IsUrgent: p.isUnpaced(), DefersRelocations: p.IsUrgent,
+		IsBehind: builder.isBehind, AddWork: builder.addWork, Summarize: d.newSummarizer(p.changes),
 	}
 	if err := d.store.ApplyCommit(commit); err != nil {
 		return nil, fmt.Errorf("write checkpoint %d: %w", p.Sequence, err)
@@ -141,7 +147,7 @@ func (b *checkpointBuilder) isBehind() bool {
 }
 
 func (b *checkpointBuilder) addWork(durationNs int) {
-	if b.workNs += durationNs; b.workNs >= pauseIntervalNs && b.pending.Pause != nil && !b.pending.IsUrgent {
+	if b.workNs += durationNs; b.workNs >= pauseIntervalNs && b.pending.Pause != nil && !b.pending.isUnpaced() {
 		b.workNs = 0
 		b.pending.Pause(b.isBehind())
 	}

@@ -69,6 +69,8 @@ type Commit struct {
 	// IsUrgent has the store minimize the commit's duration, at the expense of other users of the disk and the cores.
 	// It may then run Batches on another goroutine, and ignores IsBehind.
 	IsUrgent bool
+	// DefersRelocations lets the store leave the reclamation of space, which includes erasure, to later commits.
+	DefersRelocations bool
 	// IsBehind, if not nil, reports that the store should write at full speed.
 	IsBehind func() bool
 	// AddWork, if not nil, takes the estimated CPU time of the work that follows the batches, and may pause it.

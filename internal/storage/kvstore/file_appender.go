@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// stagingWritebackBytes applies to staged ranges and urgent commits: the replica catches up, and has no vote to delay.
+	// stagingWritebackBytes applies to staged ranges and urgent commits, for which execution waits or soon would.
 	stagingWritebackBytes = 2 << 20
 
 	pacedBytesPerSecond = 32 << 20

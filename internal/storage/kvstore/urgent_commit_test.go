@@ -50,13 +50,22 @@ func newReplayFixture(t *testing.T) *replayFixture {
 }
 
 func (f *replayFixture) overwriteKeys(keyCount int, isUrgent bool) (digest string, work checkpointWork) {
+	return f.persistCheckpoint(f.freezeOverwrites(keyCount), isUrgent)
+}
+
+func (f *replayFixture) freezeOverwrites(keyCount int) *mvcc.PendingCheckpoint {
 	batch, sequence := f.database.Begin(), f.database.GetSequence()+1
 	value := fmt.Appendf(make([]byte, replayValueBytes)[:0], "%d", sequence)[:replayValueBytes]
 	for _, index := range f.random.Perm(replayKeyCount)[:keyCount] {
 		batch.Set(fmt.Appendf(nil, "%04d", index), value)
 	}
 	batch.Commit(sequence, int64(sequence)<<40) // The history then pins no earlier checkpoint.
-	pending := f.database.Freeze()
+	return f.database.Freeze()
+}
+
+func (f *replayFixture) persistCheckpoint(
+	pending *mvcc.PendingCheckpoint, isUrgent bool,
+) (digest string, work checkpointWork) {
 	pending.IsUrgent, pending.Pause = isUrgent, func(bool) { work.pauseCount++ }
 	f.writebackCount.Store(0)
 	f.readCount.Store(0)
@@ -87,6 +96,25 @@ func TestUrgentCheckpointHasSameDigestAndFewerWaits(t *testing.T) {
 	const maxReadCount = keyCount + minRelocationBytes/replayValueBytes
 	require.Greater(t, paced.readCount, int64(maxReadCount))
 	require.LessOrEqual(t, urgent.readCount, int64(maxReadCount))
+}
+
+func TestCheckpointBehindUnfinishedOneIsNotPacedAndDefersNoErasure(t *testing.T) {
+	const keyCount = 192
+	f := newReplayFixture(t)
+	first, second := f.freezeOverwrites(keyCount/2), f.freezeOverwrites(keyCount)
+	_, paced := f.persistCheckpoint(first, false)
+	require.NoError(t, f.store.runWrite(f.store.values.expireFilesWithDeadBytes))
+	require.True(t, f.store.values.canDeferRelocations())
+	f.store.values.targetFileBytes = defaultValueFileBytes
+	_, queued := f.persistCheckpoint(second, false)
+	t.Logf("paced=%+v queued=%+v", paced, queued)
+	require.Positive(t, paced.pauseCount)
+	require.Zero(t, queued.pauseCount)
+	require.Less(t, 2*queued.writebackCount, paced.writebackCount)
+	require.Greater(t, queued.readCount, int64(keyCount+minRelocationBytes/replayValueBytes))
+
+	_, next := f.overwriteKeys(keyCount, false)
+	require.Positive(t, next.pauseCount, "pauses once no checkpoint is unfinished")
 }
 
 func TestUrgentCheckpointDefersNoRelocationOnceFilesAreSparse(t *testing.T) {

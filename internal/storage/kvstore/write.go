@@ -82,7 +82,7 @@ func (s *Store) runCommit(commit mvcc.Commit) error {
 	sweepBytes := max(minSweepBytes, index.GetByteCount()/maxSweepStepCount, changeBytes,
 		int(float64(index.GetByteCount())*float64(cyclesPerTurnover*freedBytes)/float64(max(1, peakLiveBytes-freedBytes))))
 	relocationBytes := max(minRelocationBytes, addedBytes+freedBytes)
-	if commit.IsUrgent && s.values.canDeferRelocations() { // An erasure pass would otherwise double the commit's I/O.
+	if commit.DefersRelocations && s.values.canDeferRelocations() { // An erasure pass would double the commit's I/O.
 		relocationBytes = minRelocationBytes
 	}
 	if s.unloaded != nil { // No earlier index file is readable.
