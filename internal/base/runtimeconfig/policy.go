@@ -41,9 +41,9 @@ var (
 	Replica = Policy{
 		gcPercent: 200, hugePageBytes: 8 << 30, maxHeadroomBytes: 1 << 30, extraProcessorCount: 3, maxProcessorCount: 8,
 	}
-	// Gateway suits a live heap that consists of the buffers of its connections. Its events are so short that idle processors,
-	// which spin in search of work, would take nearly half of its time.
-	Gateway = Policy{gcPercent: 200, maxProcessorCount: 2}
+	// Gateway suits a live heap that consists of the buffers of its connections. Each of up to four event loops needs
+	// a processor, and two more run handshakes and the collector (journal/performance/3020).
+	Gateway = Policy{gcPercent: 200, maxProcessorCount: 6}
 	// Tool is the default of the harness's commands.
 	Tool = Policy{gcPercent: 400}
 	// Generator makes collections rare. All hosts share the process, so each collection delays them all.
