@@ -40,3 +40,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2411-faults-at-a-load-that-is-carried](2411-faults-at-a-load-that-is-carried.md) | The full fleet at the full and at half the load, and each fault at half |
 | [2996-both-paths-again](2996-both-paths-again.md) | Independent requests win from many hosts, and lose from 16 and in the timeouts of an overload |
 | [3140-side-benchmarks-of-the-guide](3140-side-benchmarks-of-the-guide.md) | Access files, AppRoles, CSI volumes, transit, the migration and the audit stream, on the earlier request path |
+| [3020-the-full-load-and-a-power-loss](3020-the-full-load-and-a-power-loss.md) | A gateway had only two loops; a returning replica does more harm than a dead one |
