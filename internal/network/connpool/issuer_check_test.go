@@ -13,6 +13,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/testing/racetest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -30,7 +31,7 @@ func checkIssuerOnWarmHost(t *testing.T, script replicatest.Script, members ...i
 
 func TestR10IssuerCheckOfAHostWithChannelsIsOneRequest(t *testing.T) {
 	for _, script := range []replicatest.Script{nil, replicatest.DropReplies, replicatest.RefuseRequests} {
-		synctest.Test(t, func(t *testing.T) {
+		racetest.RunInBubble(t, func(t *testing.T) {
 			requestCount, err := checkIssuerOnWarmHost(t, script, 0, 1)
 			require.NoError(t, err)
 			require.EqualValues(t, 1, requestCount)
@@ -39,7 +40,7 @@ func TestR10IssuerCheckOfAHostWithChannelsIsOneRequest(t *testing.T) {
 }
 
 func TestR10SharedIssuerCheckNeedsAQuorum(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	racetest.RunInBubble(t, func(t *testing.T) {
 		var refusalCount atomic.Int64
 		requestCount, err := checkIssuerOnWarmHost(t, func(
 			request *wire.ClientMessage, reply *wire.ReplicaMessage,
@@ -52,7 +53,7 @@ func TestR10SharedIssuerCheckNeedsAQuorum(t *testing.T) {
 		require.NoError(t, err)
 		require.Greater(t, requestCount, uint64(1), "four admissions do not suffice")
 	})
-	synctest.Test(t, func(t *testing.T) {
+	racetest.RunInBubble(t, func(t *testing.T) {
 		requestCount, err := checkIssuerOnWarmHost(t, func(
 			request *wire.ClientMessage, _ *wire.ReplicaMessage,
 		) *wire.ReplicaMessage {

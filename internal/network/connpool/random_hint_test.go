@@ -24,6 +24,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
 	"github.com/rivenmoor/heptad/internal/testing/channeltest"
+	"github.com/rivenmoor/heptad/internal/testing/racetest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -101,7 +102,7 @@ func TestR6RandomFalseHintsDelayNoChangeBeyondBound(t *testing.T) {
 	} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
+				racetest.RunInBubble(t, func(t *testing.T) {
 					checkRandomHints(t, rand.New(rand.NewPCG(seed, 0)), test.replaceLiar, test.maxDelay)
 				})
 			})

@@ -3,20 +3,20 @@ package connpool
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
+	"github.com/rivenmoor/heptad/internal/testing/racetest"
 )
 
 // Each of four replicas admits a read if its bucket is not in debt, and their debts end at different times.
 func TestRetriesFindAQuorumOfBuckets(t *testing.T) {
 	const quorumSize, readerCount, readCount, timeout = 3, 8, 4, 10 * time.Second
 	for _, debtDuration := range []time.Duration{256 * time.Millisecond, 1500 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
+		racetest.RunInBubble(t, func(t *testing.T) {
 			var mutex sync.Mutex
 			var debtEndTimes [4]time.Time
 			for member := range debtEndTimes {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -12,13 +11,14 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
+	"github.com/rivenmoor/heptad/internal/testing/racetest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 // Known issue: the next check must time out, and then a read. Each host checks at random times, so the test has many.
 func TestWatchReportsOutageWithinTenSeconds(t *testing.T) {
 	var longestDelay time.Duration
-	synctest.Test(t, func(t *testing.T) { longestDelay = slices.Max(measureOutageDelays(t, 128)) })
+	racetest.RunInBubble(t, func(t *testing.T) { longestDelay = slices.Max(measureOutageDelays(t, 128)) })
 	t.Logf("longest_delay=%s", longestDelay)
 	require.Less(t, longestDelay, 15*time.Second)
 	knownbugtest.ExpectFailure(t, `is not less than "10s"`, func(t require.TestingT) {
