@@ -70,7 +70,7 @@ and org5's first gateways and issuer theirs near the end. From 1,350 s, one of o
 
 The largest company's servers used 3.1 cores. Of 34 million operations, 1,561 failed and none had a wrong answer. The harness still fails the run, because the lost replica never returned.
 
-![Shares on time, latencies and cores over the 30 minutes](../../docs/consortium.png)
+![Shares on time, latencies and cores over the 30 minutes](consortium-quarter.png)
 
 | Other run | Result |
 |---|---|

@@ -64,3 +64,23 @@ These are the times of one run with 500 policies, 500 roles and 100,000 keys, wh
 In one run of 30 s at 30,000 reads a second, on an idle machine with 32 cores, the command ended 1.7 s behind and missed no read. It merged 626,000 records per CPU second, which are
 89,000 reads on seven replicas. On two busy cores of an AMD EPYC it merged 419,000.
 `go test ./internal/testing/endtoend -run '^$' -bench AuditFollow -benchtime 1x` measures this.
+
+## Rotation of database passwords
+
+`make bench-rotator` alternates between PostgreSQL 15 alone, which changes 10,000 passwords and accepts their logins on 16 connections, and `heptad rotator rotate --all`.
+The server, the rotator and the whole cluster shared three cores of a 32-core virtual machine, at load averages of 50 to 230. The figures omit the third write of each rotation, which confirms its publication.
+
+In four runs, recorded in ab8a9c31, PostgreSQL alone changed 146, 167, 176 and 143 passwords a second, and the rotator 109, 102, 115 and 83.
+
+`heptad rotator status` takes 0.9 to 1.6 s for those credentials. From the start of a write to its last event at the agent takes 20 ms for one key, and 85 ms for 500
+(`go test ./internal/server/agent -run '^$' -bench Events -benchtime 8x`).
+
+## Database leases
+
+Latency of an agent's other calls while 10,000 [leases](../../docs/guide/database-leases.md) expire at once, as median and 99th percentile. The database, the agent, the load and the whole cluster shared two cores of a 32-core virtual machine, at load averages of 70 to 250.
+The figures, recorded in d92163e7, are from one run of `go test ./internal/testing/endtoend/databases -run '^$' -bench MassExpiry -benchtime 1x -timeout 1h -v -servers postgresql`.
+
+| Server | Phase | Read | Write | A lease and its revocation |
+|---|---|---|---|---|
+| PostgreSQL 15 | Before | 4.1, 23 ms | 28, 68 ms | 109, 205 ms |
+| | During the drops, 272 s | 6.5, 38 ms | 39, 146 ms | 150, 451 ms |
