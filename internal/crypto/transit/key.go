@@ -58,6 +58,8 @@ type Settings struct {
 	MinEncryptionVersion int `json:"min_encryption_version"`
 	// AutoRotateSeconds, unless 0, is the age of the latest version at which a rotation is due.
 	AutoRotateSeconds int64 `json:"auto_rotate_period"`
+	// IsDeletionAllowed lets an agent's DELETE purge the key.
+	IsDeletionAllowed bool `json:"deletion_allowed,omitzero"`
 }
 
 // version is one generation of a key.

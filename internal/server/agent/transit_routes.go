@@ -25,7 +25,10 @@ var transitRoutes = map[string]methodTable{
 	"hmac":    {http.MethodPut: newHashHandler(&hmacOperation)},
 	"datakey": {http.MethodPut: createDataKey},
 
-	transitKeysSection: {http.MethodGet: readTransitKey, http.MethodPut: writeTransitKey, methodList: listTransitKeys},
+	transitKeysSection: {
+		http.MethodGet: readTransitKey, http.MethodPut: writeTransitKey, http.MethodDelete: deleteTransitKey,
+		methodList: listTransitKeys,
+	},
 }
 
 // newTransitRouteError returns the answer for a section that transitRoutes lacks.
@@ -44,7 +47,7 @@ func getTransitKeysResource(rest, method string) string {
 	switch {
 	case method == methodList && rest == "":
 		return "list"
-	case method == http.MethodGet && !hasAction:
+	case (method == http.MethodGet || method == http.MethodDelete) && !hasAction:
 		return transitKeysSection + "/" + name
 	case method == http.MethodPut && !hasAction:
 		return "create/" + name
@@ -181,17 +184,46 @@ func writeTransitKey(c *call) error {
 	return c.sendTransitKey(name, key, nil)
 }
 
+// deleteTransitKey purges a key whose deletion_allowed is set. The purge is the caller's own write in NAMESPACE-keys,
+// so no grant in the mount's namespace can destroy a key.
+func deleteTransitKey(c *call) error {
+	resource, name, err := c.parseKeysPath(http.MethodDelete)
+	if err = cmp.Or(err, c.parameters.checkAllTaken()); err != nil {
+		return err
+	}
+	materialKey := c.mount.getMaterialKey(name)
+	secret, err := c.readEngineMaterial(resource, name)
+	if errors.Is(err, errNoMaterial) {
+		return newBadRequestError("key not found: %s", materialKey)
+	} else if err != nil {
+		return err
+	}
+	parsed, err := c.agent.transit.parseKey(materialKey, secret.Value)
+	if err != nil {
+		return err
+	}
+	if !parsed.key.GetSettings().IsDeletionAllowed {
+		return newBadRequestError("deletion is not allowed for this key: set deletion_allowed in keys/%s/config", name)
+	}
+	_, err = c.session.Commit(c.ctx, client.NewPurge(materialKey).WithExpectedVersion(secret.CurrentVersion))
+	if err != nil {
+		return err
+	}
+	return c.sendNoContent()
+}
+
 // requireFalse takes Boolean parameters that the agent supports only with the value false.
 func (p *parameters) requireFalse(names ...string) {
 	for _, name := range names {
 		if getOrZero(p.takeBoolean(name)) {
-			p.rejectField(name, "false: the agent neither exports nor deletes a key")
+			p.rejectField(name, "false: the agent exports no key")
 		}
 	}
 }
 
 func (p *parameters) takeSettingsChange() func(*transit.Key) error {
-	p.requireFalse("exportable", "allow_plaintext_backup", "deletion_allowed")
+	p.requireFalse("exportable", "allow_plaintext_backup")
+	isDeletionAllowed := p.takeBoolean("deletion_allowed")
 	minDecryption, minEncryption := p.takeInteger("min_decryption_version"), p.takeInteger("min_encryption_version")
 	period := p.takeDuration("auto_rotate_period")
 	return func(key *transit.Key) error {
@@ -204,6 +236,9 @@ func (p *parameters) takeSettingsChange() func(*transit.Key) error {
 		}
 		if period != nil {
 			settings.AutoRotateSeconds = convertToSeconds(*period)
+		}
+		if isDeletionAllowed != nil {
+			settings.IsDeletionAllowed = *isDeletionAllowed
 		}
 		return key.SetSettings(settings)
 	}
@@ -271,8 +306,8 @@ func (c *call) sendTransitKey(name string, key *transit.Key, context []byte) err
 		"min_decryption_version": settings.MinDecryptionVersion, "min_encryption_version": settings.MinEncryptionVersion,
 		"supports_encryption": spec.SupportsEncryption(), "supports_decryption": spec.SupportsEncryption(),
 		"supports_signing": spec.SupportsSigning(), "supports_derivation": spec.SupportsDerivation(),
-		"exportable": false, "allow_plaintext_backup": false, "deletion_allowed": false, "imported_key": false,
-		"min_available_version": 0,
+		"exportable": false, "allow_plaintext_backup": false, "deletion_allowed": settings.IsDeletionAllowed,
+		"imported_key": false, "min_available_version": 0,
 	}
 	if first := key.GetFirstVersion(); first > 1 {
 		data["min_available_version"] = first

@@ -34,6 +34,7 @@ func (f *fixture) testTransit(t *testing.T) {
 	require.Equal(t, 4, f.cluster.RunCommand(0, create...).ExitStatus)
 	require.Equal(t, 2, f.cluster.RunCommand(0, "transit", "create", "org1/transit/orders").ExitStatus)
 	t.Run("Grants", func(t *testing.T) { f.checkTransitGrants(t, operator) })
+	t.Run("Deletion", func(t *testing.T) { f.checkTransitDeletion(t, operator) })
 	t.Run("Batches", func(t *testing.T) { checkTransitBatches(t, operator) })
 	t.Run("InvalidCalls", func(t *testing.T) { checkInvalidTransitCalls(t, operator) })
 	t.Run("HashParameters", func(t *testing.T) { checkTransitHashParameters(t, operator) })
@@ -66,6 +67,22 @@ func (f *fixture) checkTransitGrants(t *testing.T, operator agenttest.Caller) {
 	}
 	wrapped := operator.Require(t, 200, "POST", "transit/datakey/wrapped/orders", "")
 	require.NotContains(t, string(wrapped.Body), "plaintext")
+}
+
+// checkTransitDeletion requires both deletion_allowed and the caller's own access to the key's value.
+func (f *fixture) checkTransitDeletion(t *testing.T, operator agenttest.Caller) {
+	const path = "transit/keys/temporary"
+	caller, _ := f.logInEngineCaller(t, operator, "transit-deleter", "org1/transit")
+	operator.Require(t, 200, "POST", path, "")
+	require.Contains(t, string(operator.Require(t, 400, "DELETE", path, "").Body), "deletion_allowed")
+	caller.Require(t, 200, "POST", path+"/config", `{"deletion_allowed":true}`)
+	caller.Require(t, 403, "DELETE", path, "")
+	operator.Require(t, 400, "DELETE", path+"/config", "")
+	require.Equal(t, "true", operator.Require(t, 200, "GET", path, "").GetJSON(t, "data.deletion_allowed"))
+	operator.Require(t, 204, "DELETE", path, "")
+	operator.Require(t, 404, "GET", path, "")
+	require.Contains(t, string(operator.Require(t, 400, "DELETE", path, "").Body), "not found")
+	require.Equal(t, "false", operator.Require(t, 200, "POST", path, "").GetJSON(t, "data.deletion_allowed"))
 }
 
 func checkTransitBatches(t *testing.T, operator agenttest.Caller) {
