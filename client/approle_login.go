@@ -42,28 +42,6 @@ func convertAccepted(response *approle.Response) AcceptedSecretID {
 	return AcceptedSecretID{Role: AppRole(getOrZero(response.Role)), Info: SecretIDInfo(getOrZero(response.SecretID))}
 }
 
-// CheckSecretID asks an issuer once whether loginConfig.AppRole can log in without spending a use, and returns nil if
-// the answer needs a login. It obtains no certificate, and so does not check for the workload's revocation: it is for a
-// server that has a session of that workload. Role.TokenMaxTTL is the lifetime that a certificate would have.
-func (c *Client) CheckSecretID(ctx context.Context, loginConfig LoginConfig) (*AcceptedSecretID, error) {
-	issuer, _, err := c.getLoginIssuer(loginConfig)
-	if err != nil {
-		return nil, err
-	}
-	call, err := loginConfig.AppRole.buildCall(nil)
-	if err != nil {
-		return nil, newInvalidError(err)
-	}
-	call.Request.Action = approle.ActionCheckLogin
-	response, _, err := issuer.CallAppRole(ctx, call)
-	if err != nil || response.Role == nil {
-		return nil, convertIssuerError(err)
-	}
-	accepted := convertAccepted(response)
-	accepted.Role.TokenMaxTTL = response.Lifetime
-	return &accepted, nil
-}
-
 // ObtainAppRoleCredential is ObtainCredential for a loginConfig with AppRole. A wrong, expired or spent secret ID
 // yields ErrDenied. After an error that does not match ErrRejected, one use may have been spent.
 func (c *Client) ObtainAppRoleCredential(ctx context.Context, loginConfig LoginConfig) (AppRoleCredential, error) {
@@ -106,19 +84,25 @@ func (c *Client) ObtainAppRoleCredential(ctx context.Context, loginConfig LoginC
 	}, nil
 }
 
-// buildCall reads the secret ID. Its errors match no sentinel of this package.
-func (l *AppRoleLogin) buildCall(signer signature.Signer) (*issuerapi.AppRoleCall, error) {
+// readCredentials calls GetSecretID. Its errors match no sentinel of this package.
+func (l *AppRoleLogin) readCredentials() (approle.Login, error) {
 	if l == nil || l.GetSecretID == nil {
-		return nil, errors.New("LoginConfig.AppRole or its GetSecretID is nil")
+		return approle.Login{}, errors.New("LoginConfig.AppRole or its GetSecretID is nil")
 	}
 	secretID, err := l.GetSecretID()
 	if err != nil {
-		return nil, fmt.Errorf("read the secret ID: %s", err.Error())
+		return approle.Login{}, fmt.Errorf("read the secret ID: %s", err.Error())
 	}
-	request := &approle.Request{
-		Action: approle.ActionLogIn, Mount: l.Mount, RoleID: strings.TrimSpace(l.RoleID),
-		SecretID: strings.TrimSpace(secretID),
+	return approle.Login{Mount: l.Mount, RoleID: strings.TrimSpace(l.RoleID), SecretID: strings.TrimSpace(secretID)}, nil
+}
+
+// buildCall reads the secret ID. Its errors match no sentinel of this package.
+func (l *AppRoleLogin) buildCall(signer signature.Signer) (*issuerapi.AppRoleCall, error) {
+	login, err := l.readCredentials()
+	if err != nil {
+		return nil, err
 	}
+	request := login.BuildRequest()
 	return &issuerapi.AppRoleCall{Request: request, Signer: signer}, request.Normalize()
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/crypto/pki"
+	"github.com/rivenmoor/heptad/internal/network/connpool"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -54,6 +56,30 @@ func (s *Session) verifyChain(chain *wire.CertificateChain) error {
 func (s *Session) CheckAdmission(ctx context.Context) error {
 	_, err := s.readEpoch(ctx, &wire.EpochQuery{})
 	return err
+}
+
+// CheckAdmissions returns the result of CheckAdmission for each of sessions, which must be c's. Its reads share their
+// messages. It replaces no expired certificate.
+func (c *Client) CheckAdmissions(ctx context.Context, sessions []*Session) []error {
+	const subject = "admission"
+	readers := make([]*connpool.Session, len(sessions))
+	for index, session := range sessions {
+		if session.client != c {
+			return slices.Repeat([]error{fmt.Errorf("%w: sessions[%d] has another Client", ErrInvalid, index)}, len(sessions))
+		}
+		readers[index] = session.replicas
+	}
+	// Only an admitted reader learns that an epoch is absent. That answer is a few bytes, and never changes.
+	absentEpoch := &wire.EpochQuery{Number: new(uint64(math.MaxUint64))}
+	answers, errs := c.pool.ReadAsEach(ctx, readers, &wire.Query{Kind: &wire.Query_Epoch{Epoch: absentEpoch}})
+	for index, err := range errs {
+		if err != nil {
+			errs[index] = convertReadError(err, subject)
+		} else if code := answers[index].Result.GetCode(); code != wire.Code_CODE_NOT_FOUND {
+			errs[index] = convertCode(code, subject)
+		}
+	}
+	return errs
 }
 
 // ListFingerprints returns all fingerprints whose revocation covers a credential, which may have expired. It

@@ -40,6 +40,19 @@ func (s *Session) ReadAll(ctx context.Context, queries []*wire.Query) (results [
 	return results, err
 }
 
+// ReadAsEach is Read of one query by each of sessions, which must be p's. The reads share frames.
+func (p *Pool) ReadAsEach(ctx context.Context, sessions []*Session, query *wire.Query) ([]ReadResult, []error) {
+	requests := make([]readRequest, len(sessions))
+	for index, session := range sessions {
+		requests[index] = readRequest{session: session, query: query}
+	}
+	results, errs := make([]ReadResult, len(sessions)), make([]error, len(sessions))
+	for index, outcome := range p.driver.readAll(ctx, requests) {
+		results[index], errs[index] = p.decodeRead(outcome.encodedResult, outcome.err)
+	}
+	return results, errs
+}
+
 func (p *Pool) runRead(ctx context.Context, request readRequest) (ReadResult, error) {
 	return p.decodeRead(p.driver.read(ctx, request))
 }

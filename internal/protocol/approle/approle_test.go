@@ -29,6 +29,7 @@ func FuzzParseRequest(f *testing.F) {
 	f.Add([]byte(`{"action":"put_role","role":{"name":"web","workload":"web","groups":["a"]}}`))
 	f.Add([]byte(`{"action":"list_roles","mount":"a/b"}`))
 	f.Add([]byte(`{"action":"put_role"}`))
+	f.Add([]byte(`{"action":"spend_uses","logins":[{"role_id":"a","secret_id":"b","public_key":"YQ=="}]}`))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		request, err := approle.ParseRequest(encoded)
 		if err != nil || approle.Rules[request.Action].Access <= approle.AccessAnonymous || request.BuildRoute() == "" {

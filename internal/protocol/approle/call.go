@@ -16,7 +16,8 @@ type Action string
 // The actions.
 const (
 	ActionLogIn           Action = "log_in"
-	ActionCheckLogin      Action = "check_login"
+	ActionCheckLogins     Action = "check_logins"
+	ActionSpendUses       Action = "spend_uses"
 	ActionCreateRole      Action = "create_role"
 	ActionPutRole         Action = "put_role"
 	ActionDeleteRole      Action = "delete_role"
@@ -62,6 +63,7 @@ const (
 	fieldAccessor
 	fieldWrappingID
 	fieldVault
+	fieldLogins
 )
 
 // Rule describes an action.
@@ -77,7 +79,8 @@ type Rule struct {
 // Rules has an entry for each action.
 var Rules = map[Action]Rule{
 	ActionLogIn:           {AccessAnonymous, "", true, fieldRoleID | fieldSecretID},
-	ActionCheckLogin:      {AccessAnonymous, "", false, fieldRoleID | fieldSecretID},
+	ActionCheckLogins:     {AccessAnonymous, "", false, fieldLogins},
+	ActionSpendUses:       {AccessAnonymous, "", true, fieldLogins},
 	ActionCreateRole:      {AccessOperator, "", true, fieldRole},
 	ActionPutRole:         {AccessOperator, "", true, fieldRole},
 	ActionDeleteRole:      {AccessOperator, "", true, fieldRoleName},
@@ -133,7 +136,8 @@ type Request struct {
 	SealedSecretID []byte        `json:"sealed_secret_id,omitempty"`
 	WrapTTL        time.Duration `json:"wrap_ttl_ns,omitempty"`
 
-	Vault *VaultServer `json:"vault,omitempty"`
+	Vault  *VaultServer `json:"vault,omitempty"`
+	Logins []Login      `json:"logins,omitempty"`
 }
 
 // Wrapping has the fields of client.Wrapping, which documents them.
@@ -177,6 +181,8 @@ type Response struct {
 	Lifetime time.Duration `json:"lifetime_ns,omitempty"`
 	// Time is that of a login, or the expiry of the token of an adoption.
 	Time time.Time `json:"time,omitzero"`
+	// Logins answers Request.Logins. An entry without a role needs ActionLogIn.
+	Logins []Response `json:"logins,omitempty"`
 }
 
 // ParseRequest decodes and checks a request. Its errors quote no credential.
@@ -215,6 +221,9 @@ func (r *Request) Normalize() error {
 	}
 	if requires(fieldSecretID) {
 		errs = append(errs, CheckID("secret_id", r.SecretID))
+	}
+	if requires(fieldLogins) {
+		errs = append(errs, r.checkLogins())
 	}
 	if requires(fieldAccessor) {
 		errs = append(errs, CheckAccessor(r.Accessor))

@@ -113,6 +113,7 @@ type Agent struct {
 	// keyLocks orders the patches of each key.
 	keyLocks *keyedQueues
 	logins   *loginSet
+	appRoles *appRoleBatchers
 	// batchTokens is nil without Config.TokenKeyPath.
 	batchTokens *batchTokens
 	health      healthCache
@@ -156,7 +157,7 @@ func ListenAfter(ctx context.Context, previous *Agent, agentConfig Config, logge
 		return nil, err
 	}
 	a := &Agent{config: agentConfig, logger: logger, tokens: newTokenStore(), bytes: newFairQueue(maxAgentBytes), keyLocks: newKeyedQueues(newFairQueue, 1)}
-	a.largeLists = newFairQueue(maxLargeListCount)
+	a.largeLists, a.appRoles = newFairQueue(maxLargeListCount), a.newAppRoleBatchers()
 	a.logins, a.backgroundChecks = newLoginSet(a.tokens, agentConfig.LoginLimit), newFairQueue(maxBackgroundCheckCount)
 	a.leaseReapers.byTarget = map[string]*leases.Reaper{}
 	a.tokenLeases = &tokenLeases{byDigest: map[tokenDigest]*leaseOwner{}}

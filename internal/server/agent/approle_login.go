@@ -35,7 +35,7 @@ func logInWithSecretID(c *call) error {
 	var t *token
 	var secret string
 	err := c.runInLoginQueues(source, func() (err error) {
-		if t, secret, err = c.shareAppRoleSession(loginConfig); t == nil && err == nil {
+		if t, secret, err = c.shareAppRoleSession(loginConfig.AppRole); t == nil && err == nil {
 			t, secret, err = c.completeAppRoleLogin(loginConfig)
 		}
 		if errors.Is(err, client.ErrDenied) { // Vault's status for a wrong credential.
@@ -46,10 +46,7 @@ func logInWithSecretID(c *call) error {
 	if err == nil {
 		return c.sendLoginToken(t, secret)
 	}
-	if _, isResponse := errors.AsType[*statusError](
-		err,
-	); !isResponse &&
-		!errors.Is(err, client.ErrRejected) {
+	if _, isResponse := errors.AsType[*statusError](err); !isResponse && !errors.Is(err, client.ErrRejected) {
 		return newStatusError(http.StatusServiceUnavailable, "the login failed, and may have spent a use: %v", err)
 	}
 	return err
@@ -62,11 +59,16 @@ func buildAppRoleTerms(accepted client.AcceptedSecretID) tokenTerms {
 	return terms
 }
 
+// generateLoginKey gives login a key unless it has one. All attempts share it, so that they spend one use.
+func generateLoginKey(login *client.AppRoleLogin) {
+	if login.PrivateKey == nil {
+		login.PrivateKey = signature.GenerateKey(rand.Reader)
+	}
+}
+
 // completeAppRoleLogin obtains a certificate, and returns a token as createLoginToken does.
 func (c *call) completeAppRoleLogin(loginConfig client.LoginConfig) (*token, string, error) {
-	if loginConfig.AppRole.PrivateKey == nil { // All attempts share it, so that they spend one use.
-		loginConfig.AppRole.PrivateKey = signature.GenerateKey(rand.Reader)
-	}
+	generateLoginKey(loginConfig.AppRole)
 	login, err := c.agent.host.ObtainAppRoleCredential(c.ctx, loginConfig)
 	if err != nil {
 		return nil, "", err
@@ -75,7 +77,7 @@ func (c *call) completeAppRoleLogin(loginConfig client.LoginConfig) (*token, str
 	if err != nil {
 		return nil, "", err
 	}
-	if c.agent.batchTokens == nil && login.Accepted.Info.RemainingUseCount == 0 {
+	if c.agent.batchTokens == nil {
 		c.agent.logins.recentRoles.Add(computeRoleDigest(loginConfig.AppRole),
 			recentRole{role: login.Accepted.Role, principal: buildPrincipalKey(certificate.identity)})
 	}

@@ -23,6 +23,9 @@ const (
 	// maxWorkloadTokenCount is per workload, so that one cannot displace the tokens of another.
 	maxWorkloadTokenCount = 1024
 	maxTokenDepth         = 8
+	// tokenScanInterval spaces addToken's searches for a workload's invalid tokens, each of which visits all of them.
+	// A token can count toward maxWorkloadTokenCount for this long after its end.
+	tokenScanInterval = 100 * time.Millisecond
 )
 
 // token is a bearer's right to use a session. Tokens exist only in memory, and a batch token only during a request.
@@ -119,11 +122,15 @@ func (s *tokenStore) addToken(t *token, lifetime time.Duration) string {
 	t.setLifetime(lifetime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.removeInvalidTokens(t.workload)
+	if t.creationTime.Sub(t.workload.tokenScanTime) >= tokenScanInterval {
+		s.removeInvalidTokens(t.workload)
+	}
 	if tokens := s.byWorkload[t.workload]; len(tokens) >= maxWorkloadTokenCount {
 		isEvictable := func(other *token) bool { return !other.maxExpiryTime.IsZero() && !t.descendsFrom(other) }
-		tokens[slices.IndexFunc(tokens, isEvictable)].isRevoked.Store(true)
-		s.removeInvalidTokens(t.workload)
+		index := slices.IndexFunc(tokens, isEvictable)
+		tokens[index].isRevoked.Store(true)
+		delete(s.byDigest, tokens[index].digest)
+		s.byWorkload[t.workload] = slices.Delete(tokens, index, index+1)
 	}
 	s.byDigest[t.digest], s.byWorkload[t.workload] = t, append(s.byWorkload[t.workload], t)
 	return secret
@@ -210,6 +217,7 @@ func (s *tokenStore) isSessionInUse(w *workload, session *client.Session) bool {
 
 func (s *tokenStore) removeInvalidTokens(w *workload) {
 	now := time.Now()
+	w.tokenScanTime = now
 	s.byWorkload[w] = slices.DeleteFunc(s.byWorkload[w], func(t *token) bool {
 		isValid := t.isValid(now)
 		if !isValid {

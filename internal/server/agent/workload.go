@@ -41,6 +41,8 @@ type workload struct {
 	certificates []*heldCertificate
 	// renewal is the last credential that session obtained by itself.
 	renewal atomic.Pointer[client.Credential]
+	// tokenScanTime is that of the last tokenStore.removeInvalidTokens. tokenStore.mutex guards it.
+	tokenScanTime time.Time
 }
 
 // workloadSet mirrors the credential files. Requests with a token never take its mutex.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"time"
 
 	"github.com/rivenmoor/heptad/client"
@@ -43,8 +42,7 @@ func (c credentials) buildResponse(loginTime time.Time) approle.Response {
 	return approle.Response{Role: &role, SecretID: &c.secret.value.SecretIDInfo, Time: loginTime}
 }
 
-// logIn takes one read for a secret ID without a limit of uses, and otherwise also spends one. A check accepts only the
-// former, and returns an empty response for any other.
+// logIn takes one read for a secret ID without a limit of uses, and otherwise also spends one.
 func (e *execution) logIn() (approle.Response, error) {
 	mount := cmp.Or(e.Mount, approle.DefaultMount)
 	var found credentials
@@ -64,21 +62,12 @@ func (e *execution) logIn() (approle.Response, error) {
 	if found.role == nil {
 		return approle.Response{}, errInvalidCredentials
 	}
-	if e.Action == approle.ActionCheckLogin {
-		if secret := found.secret.value; !e.isValid(secret, found.role) || secret.RemainingUseCount > 0 {
-			return approle.Response{}, nil
-		}
-		return found.buildResponse(time.Now().UTC()), nil
-	}
 	isCurrent := true
 	if secret := found.secret.value; secret != nil && secret.RemainingUseCount > 0 {
-		lock := e.spendLocks[crc32.ChecksumIEEE([]byte(found.secret.name))%spendLockCount]
-		select {
-		case lock <- struct{}{}:
-		case <-e.ctx.Done():
-			return approle.Response{}, e.ctx.Err()
+		if err := e.spendLocks.waitForLock(e.ctx, found.secret.name); err != nil {
+			return approle.Response{}, err
 		}
-		defer func() { <-lock }()
+		defer e.spendLocks.unlock(found.secret.name)
 		isCurrent = false
 	}
 	return e.commitOnce(func() (plan, error) {
@@ -100,20 +89,26 @@ func (e *execution) planLogin(found credentials) (plan, error) {
 	if found.role == nil || !e.isValid(found.secret.value, found.role) {
 		return plan{}, errInvalidCredentials
 	}
-	secret, now := *found.secret.value, time.Now().UTC()
+	now := time.Now().UTC()
 	result := plan{response: found.buildResponse(now)}
 	if err := e.CheckRole(result.response.Role, now); err != nil {
 		return plan{}, err
 	}
-	switch secret.RemainingUseCount {
+	result.operations, err = e.buildSpend(found, now)
+	return result, err
+}
+
+// buildSpend returns the operations that spend one use of a valid secret ID, or none if it has no limit.
+func (e *execution) buildSpend(found credentials, now time.Time) ([]client.Operation, error) {
+	switch secret := *found.secret.value; secret.RemainingUseCount {
 	case 0:
+		return nil, nil
 	case 1:
-		result.operations, err = e.buildRemoval(found.role, found.secret)
+		return e.buildRemoval(found.role, found.secret)
 	default:
 		secret.RemainingUseCount, secret.UpdatedAt = secret.RemainingUseCount-1, now
-		result.operations = e.buildUpdate(found.secret, &secret)
+		return e.buildUpdate(found.secret, &secret), nil
 	}
-	return result, err
 }
 
 // buildUpdate returns the operations that replace current, unless it has been changed or deleted.

@@ -37,8 +37,6 @@ const (
 	// responseLifetime is how long a repeated write gets the first one's response. It exceeds the two minutes for which a
 	// write can be in progress. The key's version outlives it by a day, and so refuses later repetitions.
 	responseLifetime = 5 * time.Minute
-	// spendLockCount is the number of stripes of Store.spendLocks.
-	spendLockCount = 1024
 	// maxVaultCallCount bounds the requests to Vault that callers with a role ID can cause at once.
 	maxVaultCallCount = 16
 )
@@ -47,30 +45,27 @@ const (
 type Store struct {
 	session *client.Session
 	// prefix starts the name of every record.
-	prefix    string
-	clusterID string
-	hashKey   atomic.Pointer[[]byte]
-	// spendLocks makes this issuer's logins with one limited secret ID take turns, which would otherwise conflict.
-	spendLocks   [spendLockCount]chan struct{}
+	prefix       string
+	clusterID    string
+	hashKey      atomic.Pointer[[]byte]
+	spendLocks   spendLocks
 	vaultPermits chan struct{}
 }
 
 // New returns the store of the company of session, which must be an operator's.
 func New(session *client.Session) *Store {
-	store := &Store{
+	return &Store{
 		session: session, prefix: session.GetCompany() + "/" + approle.RecordNamespace + "/",
 		clusterID: session.GetClient().GetTrust().GetClusterID(), vaultPermits: make(chan struct{}, maxVaultCallCount),
+		spendLocks: spendLocks{releases: map[string]chan struct{}{}},
 	}
-	for index := range store.spendLocks {
-		store.spendLocks[index] = make(chan struct{}, 1)
-	}
-	return store
 }
 
 // Call is a request that has been checked and authorized.
 type Call struct {
 	*approle.Request
-	// Identity is equal for the repetitions of one request, and for no others.
+	// Identity is equal for the repetitions of one request, and for no others with the same mount, role ID and secret ID.
+	// A login's is its public key.
 	Identity []byte
 	// CallerID is empty for an anonymous action.
 	CallerID   string
@@ -113,10 +108,15 @@ var planners = map[approle.Action]func(*execution) (plan, error){
 // After any other error the request may have taken effect, and can be repeated.
 func (s *Store) Execute(ctx context.Context, call Call) (response approle.Response, err error) {
 	e := &execution{Store: s, Call: call, ctx: ctx}
-	if call.Action == approle.ActionLogIn || call.Action == approle.ActionCheckLogin {
+	switch call.Action {
+	case approle.ActionLogIn:
 		response, err = e.logIn()
-	} else if err = e.loadHashKey(); err == nil {
-		response, err = e.commitOnce(func() (plan, error) { return planners[call.Action](e) })
+	case approle.ActionCheckLogins, approle.ActionSpendUses:
+		response, err = e.logInBatch()
+	default:
+		if err = e.loadHashKey(); err == nil {
+			response, err = e.commitOnce(func() (plan, error) { return planners[call.Action](e) })
+		}
 	}
 	if errors.Is(err, client.ErrQuotaExceeded) {
 		err = newFailure(approle.FailureQuotaExceeded, "the company's quota has no room for the AppRole record")
@@ -145,10 +145,9 @@ func (e *execution) commitOnce(prepare func() (plan, error)) (approle.Response, 
 		if !approle.Rules[e.Action].IsWrite || (err == nil && len(prepared.operations) == 0) {
 			return prepared.response, err
 		}
-		responseName := e.buildResponseName()
 		if err == nil {
-			saveResponse := e.buildPut(responseName, 0, prepared.response).WithExpiry(time.Now().Add(responseLifetime))
-			if _, err = e.session.Commit(e.ctx, append(prepared.operations, saveResponse)...); err == nil {
+			operations := append(prepared.operations, e.buildResponsePut(prepared.response))
+			if _, err = e.session.Commit(e.ctx, operations...); err == nil {
 				return prepared.response, nil
 			}
 			if !errors.Is(err, client.ErrConflict) {
@@ -157,7 +156,7 @@ func (e *execution) commitOnce(prepare func() (plan, error)) (approle.Response, 
 		} else if !isVerdict(err) {
 			return approle.Response{}, err
 		}
-		switch earlier, readErr := readRecord[approle.Response](e, responseName); {
+		switch earlier, readErr := readRecord[approle.Response](e, e.buildResponseName()); {
 		case readErr != nil:
 			return approle.Response{}, readErr
 		case earlier.value != nil:
@@ -171,7 +170,12 @@ func (e *execution) commitOnce(prepare func() (plan, error)) (approle.Response, 
 }
 
 func (e *execution) buildResponseName() string {
-	return "requests/" + e.computeHash("request", string(e.Identity))
+	return "requests/" + e.computeHash("request", string(e.Identity), e.Mount, e.RoleID, e.SecretID)
+}
+
+// buildResponsePut returns the operation that saves response, and fails if the request has already saved one.
+func (e *execution) buildResponsePut(response approle.Response) client.Operation {
+	return e.buildPut(e.buildResponseName(), 0, response).WithExpiry(time.Now().Add(responseLifetime))
 }
 
 // ErrNotAdmitted reports that the cluster denies the store's own session.

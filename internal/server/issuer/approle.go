@@ -45,12 +45,9 @@ func (c *call) handleAppRoleCall(ctx context.Context, message *wire.AppRoleCall)
 	if request.Action == approle.ActionLogIn {
 		c.kind = "approle_login"
 		response, result.Chain, err = c.logInWithSecretID(ctx, storeCall, message.CertificateRequest)
-	} else if request.Action == approle.ActionCheckLogin {
-		c.kind = "approle_check"
-		if response, err = c.appRoles.executeCall(ctx, storeCall); err == nil && response.Role != nil {
-			response.Lifetime = c.computeAppRoleLifetime(response.Role)
-			c.recordAppRoleLogin("accepted a secret ID for an agent's existing session", response)
-		}
+	} else if request.Action == approle.ActionCheckLogins || request.Action == approle.ActionSpendUses {
+		c.kind = "approle_batch"
+		response, err = c.logInBatch(ctx, storeCall)
 	} else if err = c.authorizeAppRoleRequest(ctx, request); err == nil {
 		response, err = c.manageAppRoles(ctx, storeCall)
 	}
@@ -127,7 +124,7 @@ func (c *call) logInWithSecretID(
 	var chain *wire.CertificateChain
 	var identity *membership.Identity
 	var chainTime time.Time
-	storeCall.Identity = slices.Concat(request.PublicKey, storeCall.Identity)
+	storeCall.Identity = request.PublicKey
 	storeCall.CheckRole = func(role *approle.Role, loginTime time.Time) (err error) {
 		if chain, err = c.certifyAppRoleLogin(role, request.PublicKey, loginTime); err != nil {
 			return err
@@ -147,6 +144,22 @@ func (c *call) logInWithSecretID(
 	c.queueRegistration(identity.ID)
 	c.recordAppRoleLogin("workload logged in", response)
 	return response, chain, nil
+}
+
+// logInBatch checks secret IDs, or spends their uses, for an agent that has sessions of their workloads.
+func (c *call) logInBatch(ctx context.Context, storeCall approlestore.Call) (approle.Response, error) {
+	response, err := c.appRoles.executeCall(ctx, storeCall)
+	for index := range response.Logins {
+		login := &response.Logins[index]
+		if login.Role == nil {
+			continue
+		}
+		login.Lifetime = c.computeAppRoleLifetime(login.Role)
+		if storeCall.Action == approle.ActionSpendUses || login.SecretID.RemainingUseCount == 0 {
+			c.recordAppRoleLogin("accepted a secret ID for an agent's existing session", *login)
+		}
+	}
+	return response, err
 }
 
 func (c *call) recordAppRoleLogin(message string, response approle.Response) {

@@ -21,6 +21,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/issuerapi"
 	"github.com/rivenmoor/heptad/internal/protocol/approle"
+	"github.com/rivenmoor/heptad/internal/server/agent/agenttest"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 	"github.com/rivenmoor/heptad/internal/testing/harness/byzantine"
 	"github.com/rivenmoor/heptad/internal/testing/harness/workload"
@@ -109,7 +110,10 @@ func (f *fixture) testByzantineReplicas(t *testing.T) {
 		return effectCount
 	}
 	defer setModes("")
+	secondAgent := agenttest.StartConfiguredAgent(t, f.buildAgentConfig())
 	for _, mode := range []string{workload.StaleRead, workload.ForgeReply} {
+		setModes(mode)
+		f.raceAgentLogins(t, role, f.agent, secondAgent)
 		setModes(mode)
 		// A host can read from five correct replicas alone, so the races repeat until a Byzantine one has answered.
 		endtoend.WaitUntil(t, func() error {

@@ -65,6 +65,7 @@ func TestAppRoles(t *testing.T) {
 	t.Run("Limits", f.testLimits)
 	t.Run("Revocation", f.testRevocation)
 	t.Run("SharedSessions", f.testSharedSessions)
+	t.Run("LoginBatches", f.testLoginBatches)
 	t.Run("Sessions", f.testSessions)
 	t.Run("Commands", f.testCommands)
 	t.Run("Routes", f.testRoutes)

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"flag"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -21,6 +22,8 @@ const (
 	benchmarkSecretIDCount = 400
 	benchmarkCallerCount   = 64
 )
+
+var loginRoundCount = flag.Int("login-rounds", 3, "alternating rounds of BenchmarkAppRoleLogins")
 
 // sendLogins sends count logins from benchmarkCallerCount closed-loop callers, with the clients in turn.
 func sendLogins(b *testing.B, server agenttest.Caller, clients []appRoleClient, count int) {
@@ -55,7 +58,7 @@ func sampleCPUSeconds(b *testing.B, pidsByRole map[string][]int) map[string]floa
 	return seconds
 }
 
-// BenchmarkAppRoleLogins sends the same logins to Vault and to an agent, in three alternating rounds, and reports the
+// BenchmarkAppRoleLogins sends the same logins to Vault and to an agent, in alternating rounds, and reports the
 // CPU time of each kind of process. Run it with a fixed count, such as -benchtime 5000x.
 func BenchmarkAppRoleLogins(b *testing.B) {
 	vault, cluster := startVault(b), endtoend.StartCluster(b, endtoend.Options{})
@@ -106,7 +109,7 @@ func BenchmarkAppRoleLogins(b *testing.B) {
 		limitedInVault = append(limitedInVault, vault.createSecretID(role, object{"num_uses": 1_000_000}))
 	}
 	vaultPIDs := map[string][]int{"vault": {vault.pid}}
-	for range 3 {
+	for range *loginRoundCount {
 		measure("unlimited/vault", vault.Caller, unlimited, vaultPIDs)
 		measure("unlimited/heptad", server, unlimited, heptadPIDs)
 		measure("limited/vault", vault.Caller, limitedInVault, vaultPIDs)
