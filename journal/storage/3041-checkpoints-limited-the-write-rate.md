@@ -22,6 +22,6 @@ A throwaway benchmark overwrote 400,000 values of 1,200 bytes on the real store,
 | Offered | Before | After |
 |---|---|---|
 | Without a limit, writes per second | 37,600, 62,200, 48,000 | 66,200, 77,300, 69,200 |
-| 40,000 a second: execution's wait in 12 s, ms | 2, 302 | 3, 2 |
+| 40,000 a second: execution's wait in 12 s, ms | 2, 302, 3,768 | 3, 2, 2 |
 
 This machine's disk and the small state make a checkpoint about eight times as fast as in that run, so only the ratio of 1.2 to 1.8 carries over.
