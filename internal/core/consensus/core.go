@@ -251,7 +251,8 @@ func (c *Core) FindEarliestArrival(block *operation.Block) time.Time {
 
 func (c *Core) getPrimary() int { return c.epoch.GetPrimary(c.voting.view) }
 
-func (c *Core) isPrimary() bool { return c.getPrimary() == c.Self }
+// IsPrimary reports whether this replica is the primary of its view.
+func (c *Core) IsPrimary() bool { return c.getPrimary() == c.Self }
 
 func (c *Core) signBallot(ballot *wire.Ballot) *wire.Vote {
 	return membership.SignBallot(c.epoch.ClusterID, c.Self, c.signer, ballot)

@@ -59,7 +59,7 @@ func NewCore(config Config, durable DurableState) (*Core, error) {
 			view: durable.Voting.View, hasTip: true, anchor: anchor,
 			hasPreparedAnchor: durable.Voting.HasPreparedAnchor, highestSequence: durable.Voting.HighestSequence,
 		}
-		if c.isPrimary() && c.voting.highestSequence > 0 {
+		if c.IsPrimary() && c.voting.highestSequence > 0 {
 			c.voting.highestSequence += UnsyncedProposalCount
 		}
 	}

@@ -54,7 +54,7 @@ func (c *Core) EnqueueReplicaCommand(member int, request *operation.Request) {
 // handleForward queues forwarded requests without an admission check: the backup times them, so
 // the primary must order them even if its own state would refuse them.
 func (c *Core) handleForward(member int, committedSequence uint64, message Message) {
-	if !c.isPrimary() || !c.IsCounted(member) {
+	if !c.IsPrimary() || !c.IsCounted(member) {
 		return
 	}
 	for _, request := range message.Requests {
@@ -95,7 +95,7 @@ func (c *Core) forwardRequests() {
 	}
 	forwarder.scanTime = c.Clock.Schedule(forwardScanInterval)
 	c.queue.removeExpired(c.Clock)
-	if c.signer == nil || c.isPrimary() || !c.voting.hasTip {
+	if c.signer == nil || c.IsPrimary() || !c.voting.hasTip {
 		return
 	}
 	c.monitor.transfers.isSmallRequestDelayed = c.hasDelayedSmallRequest()

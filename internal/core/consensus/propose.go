@@ -10,7 +10,7 @@ import (
 
 // proposeBlock proposes the next block if this replica is the primary and the window has room (O1).
 func (c *Core) proposeBlock() {
-	if !c.isPrimary() || c.IsRestartedPrimary() {
+	if !c.IsPrimary() || c.IsRestartedPrimary() {
 		return
 	}
 	c.updatePipelineShares()
@@ -53,7 +53,7 @@ func (c *Core) sendProposal(encoder *proposalEncoder) {
 // IsRestartedPrimary reports that this replica cannot propose in its view, since it may have signed blocks above
 // its anchor that it does not remember.
 func (c *Core) IsRestartedPrimary() bool {
-	return c.isPrimary() && c.voting.anchor.Sequence < c.voting.highestSequence
+	return c.IsPrimary() && c.voting.anchor.Sequence < c.voting.highestSequence
 }
 
 // isProposalDue delays no request while requests arrive one at a time.

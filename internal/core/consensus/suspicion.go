@@ -118,7 +118,7 @@ func (c *Core) suspectPrimary(rule, reason string) {
 
 // monitorPrimary raises a suspicion if the primary cannot work, commits nothing (V4) or keeps requests waiting (V5).
 func (c *Core) monitorPrimary() {
-	if c.signer == nil || c.isPrimary() {
+	if c.signer == nil || c.IsPrimary() {
 		return
 	}
 	switch failure := c.findPrimaryFailure(); {

@@ -73,11 +73,11 @@ func (c *Core) advanceViewChange() {
 		viewChange := &wire.ViewChange{Vote: c.signBallot(ballot), Lock: c.lock}
 		c.round.viewChange = &wire.PeerMessage{Body: &wire.PeerMessage_ViewChange{ViewChange: viewChange}}
 		c.round.viewChanges[c.Self] = viewChange
-		if !c.isPrimary() {
+		if !c.IsPrimary() {
 			c.sendAfterSync(c.getPrimary(), c.round.viewChange)
 		}
 	}
-	if c.isPrimary() {
+	if c.IsPrimary() {
 		c.announceNewView()
 	}
 }
@@ -85,7 +85,7 @@ func (c *Core) advanceViewChange() {
 func (c *Core) handleViewChange(member int, viewChange *wire.ViewChange) {
 	vote := viewChange.GetVote()
 	if !c.checkDirectVote(member, vote, wire.Phase_PHASE_VIEW_CHANGE) || vote.Ballot.View != c.voting.view ||
-		!c.isPrimary() || c.voting.hasTip || c.round.viewChanges[member] != nil || !c.verifyVote(member, vote, wire.Phase_PHASE_VIEW_CHANGE) {
+		!c.IsPrimary() || c.voting.hasTip || c.round.viewChanges[member] != nil || !c.verifyVote(member, vote, wire.Phase_PHASE_VIEW_CHANGE) {
 		return
 	}
 	if !c.ChargeSignatureChecks(member, len(viewChange.Lock.GetSignatures())) {

@@ -70,6 +70,9 @@ func (n *Node) runRead(read func() (*wire.ReadAnswer, error)) (*wire.ReadAnswer,
 	return answer, nil
 }
 
+// IsPrimary reports whether the replica was its view's primary at the last TakeEffects. It is safe for concurrent use.
+func (n *Node) IsPrimary() bool { return n.isPrimary.Load() }
+
 // GetExecutedSequence returns the highest sequence number that the replica has executed. It never decreases, because it
 // is the floor of a frame (R5). It is safe for concurrent use.
 func (n *Node) GetExecutedSequence() uint64 {

@@ -110,6 +110,7 @@ type Node struct {
 
 	serving               atomic.Pointer[ServingState]
 	authenticatedRequests operation.RequestCache
+	isPrimary             atomic.Bool
 	// replacement is nil until the replica first replaces a damaged state (C7).
 	replacement atomic.Pointer[replacementPhase]
 }
@@ -131,6 +132,7 @@ func (n *Node) TakeEffects(now time.Time) Effects {
 	if failure := n.effects.Failure; failure != nil {
 		return Effects{Failure: failure}
 	}
+	n.isPrimary.Store(n.core.IsPrimary())
 	effects := n.effects
 	n.effects = Effects{}
 	effects.Records, effects.MustSync = n.takeRecords(), n.requestSync()

@@ -58,7 +58,7 @@ type fixture struct {
 	// lastNumber makes exporter values, routes and row IDs unique.
 	lastNumber uint32
 
-	isWoken, isWorkerStarted, isQueueFull, hasHintRound bool
+	isWoken, isWorkerStarted, isQueueFull, hasHintRound, isPrimary bool
 
 	handshakes   []*testHandshake
 	diskReads    []func(now time.Time)
@@ -80,6 +80,7 @@ func newFixtureFor(t testing.TB, member *servicetest.Member, edits ...func(*Conf
 		Watches: watching.NewTracker(f.Node, func() { f.hasHintRound = true }), WorkerCount: 1, ChannelLimit: 1 << 16,
 		RequestVerifier: signature.NewVerifier(1024),
 	}
+	config.IsPrimary = func() bool { return f.isPrimary }
 	for _, edit := range edits {
 		edit(&config)
 	}

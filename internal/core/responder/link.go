@@ -131,6 +131,8 @@ func (k *Link) queueRow(payload []byte, now time.Time) error {
 		l.queues.pushRequest(r, laneRevocations, now)
 	case r.row.IsLaterRound && k.findRecord(r.row.Id) != nil: // Otherwise it must stay behind its first row.
 		l.queues.pushRequest(r, laneContinued, now)
+	case len(r.content.Write) > 0 && !r.row.IsLaterRound && !r.isBulk() && l.server.config.IsPrimary():
+		l.queues.pushRequest(r, lanePrimaryWrites, now)
 	default:
 		l.queues.pushRequest(r, laneNew, now)
 	}

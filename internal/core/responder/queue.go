@@ -27,11 +27,14 @@ const (
 )
 
 // lane separates a company's rows. The lanes take turns row by row, from the first on, so a revocation waits for at
-// most two other rows of its company, and no lane can starve another.
+// most three other rows of its company, and no lane can starve another.
 type lane int
 
 const (
 	laneRevocations lane = iota
+	// lanePrimaryWrites has the new writes at the primary. A quorum masks any other member's backlog, so no gateway sheds load
+	// for one member's, but every write waits for the primary's.
+	lanePrimaryWrites
 	// laneContinued has later rounds, and the requests that have waited elsewhere.
 	laneContinued
 	laneNew

@@ -170,6 +170,23 @@ func TestF3FloodingGatewayDelaysNeitherOtherCompaniesNorRevocations(t *testing.T
 	f.requireIdle()
 }
 
+func TestF3WriteOvertakesQueuedReadsOnlyAtThePrimary(t *testing.T) {
+	for _, isPrimary := range []bool{false, true} {
+		f := newFixture(t)
+		host := f.connectOperator()
+		f.isPrimary = isPrimary
+		for range 4 * maxTurnCost / readCost {
+			host.buildGet().queueRow()
+		}
+		put := f.SignRequest(f.Companies[0].Operator, servicetest.BuildPut([]byte("value")))
+		host.buildWrite(classWrite, put).queueRow()
+		f.link.outbox.Flush()
+		f.loop.EndTurn(f.Now)
+		f.advanceTime(MaxRowWait) // The rows that still wait are rejected.
+		require.Equal(t, isPrimary, len(f.submitted) == 1, "is_primary=%t", isPrimary)
+	}
+}
+
 func (h *testHost) getLoadMs() int {
 	request := h.buildRequest(classRead)
 	request.content.AsksForLoad = true

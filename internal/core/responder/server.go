@@ -61,6 +61,8 @@ type Config struct {
 	Node          service.Node
 	Driver        Driver
 	ResumptionKey *channel.ResumptionKey
+	// IsPrimary is node.Node.IsPrimary.
+	IsPrimary func() bool
 	// RequestVerifier, if not nil, is the one that Node.AdmitRequest uses.
 	RequestVerifier *signature.Verifier
 	// Watches gets the node's changes from the driver, which also calls RunHintRound when it asks for a round.

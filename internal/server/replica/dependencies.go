@@ -22,6 +22,7 @@ type Node interface {
 
 	// The goroutines of connections call these concurrently.
 	service.Node
+	IsPrimary() bool
 	DecodeMessage(member int, message *wire.PeerMessage) (node.MessageReceived, error)
 }
 

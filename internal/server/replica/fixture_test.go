@@ -70,6 +70,8 @@ func (n *scriptedNode) GetStatus(time.Time) node.Status {
 
 func (n *scriptedNode) Close() {}
 
+func (n *scriptedNode) IsPrimary() bool { return false }
+
 func (n *scriptedNode) DecodeMessage(_ int, message *wire.PeerMessage) (node.MessageReceived, error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -50,7 +50,7 @@ func (r *replica) openResponder() error {
 	d.Server = responder.NewServer(responder.Config{
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: d, ResumptionKey: r.resumptionKey,
 		RequestVerifier: r.verifier, Watches: r.watches, Counters: r.counters, WorkerCount: workerCount,
-		ChannelLimit: maxChannelCount, ObserveRequest: r.observeFrame,
+		ChannelLimit: maxChannelCount, ObserveRequest: r.observeFrame, IsPrimary: r.node.IsPrimary,
 	}, now)
 	for range loopCount {
 		events, err := eventloop.New(eventloop.Options{})

@@ -6,6 +6,16 @@ import "time"
 type CPUCosts struct {
 	// Message is per message received from a client. Read and Write are per read or write of a frame.
 	Message, Read, Write time.Duration
+	// FirstMemberRead, if not zero, replaces Read for member 0.
+	FirstMemberRead time.Duration
+}
+
+func (p *process) getReadCost() time.Duration {
+	costs := p.simulation.options.CPUCosts
+	if p.member == 0 && costs.FirstMemberRead != 0 {
+		return costs.FirstMemberRead
+	}
+	return costs.Read
 }
 
 // cpu runs the readers of the sockets and the front end's worker in turn. Consensus has other cores.

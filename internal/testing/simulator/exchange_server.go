@@ -42,7 +42,7 @@ func (p *process) openExchangeServer(resumptionKey *channel.ResumptionKey) {
 	e.core = responder.NewServer(responder.Config{
 		Genesis: s.genesis, Self: p.member, Node: checkedNode{p.node, p}, Driver: e, ResumptionKey: resumptionKey,
 		RequestVerifier: s.verifier, Watches: p.watches, Counters: &e.counters, WorkerCount: 1, ChannelLimit: connectionLimit,
-		ExtraReadCost: s.options.CPUCosts.Read,
+		ExtraReadCost: p.getReadCost(), IsPrimary: p.node.IsPrimary,
 		GetClockSteps: func() time.Duration { return p.company.wallStep - p.startWallStep },
 	}, p.readClock())
 	e.loop = e.core.NewLoop(e.requestTurn, p.readClock())

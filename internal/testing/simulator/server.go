@@ -58,7 +58,7 @@ func (n checkedNode) ReadInBatch(
 
 func (n checkedNode) checkAnswer(reader *membership.Identity, query *wire.Query, answer *wire.ReadAnswer, err error) {
 	p, s := n.owner, n.owner.simulation
-	p.cpuCost += s.options.CPUCosts.Read
+	p.cpuCost += p.getReadCost()
 	switch {
 	case p.isByzantine:
 	case err == nil:
