@@ -41,3 +41,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [2996-both-paths-again](2996-both-paths-again.md) | Independent requests win from many hosts, and lose from 16 and in the timeouts of an overload |
 | [3140-side-benchmarks-of-the-guide](3140-side-benchmarks-of-the-guide.md) | Access files, AppRoles, CSI volumes, transit, the migration and the audit stream, on the earlier request path |
 | [3020-the-full-load-and-a-power-loss](3020-the-full-load-and-a-power-loss.md) | A gateway had only two loops; a returning replica does more harm than a dead one |
+| [3042-what-limits-ten-thousand-writes](3042-what-limits-ten-thousand-writes.md) | The least work of `mass_rotation`, three limits that were removed, and what remains |

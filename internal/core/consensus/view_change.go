@@ -85,7 +85,8 @@ func (c *Core) advanceViewChange() {
 func (c *Core) handleViewChange(member int, viewChange *wire.ViewChange) {
 	vote := viewChange.GetVote()
 	if !c.checkDirectVote(member, vote, wire.Phase_PHASE_VIEW_CHANGE) || vote.Ballot.View != c.voting.view ||
-		!c.IsPrimary() || c.voting.hasTip || c.round.viewChanges[member] != nil || !c.verifyVote(member, vote, wire.Phase_PHASE_VIEW_CHANGE) {
+		!c.IsPrimary() || c.voting.hasTip || c.round.viewChanges[member] != nil ||
+		!c.verifyVote(member, vote, wire.Phase_PHASE_VIEW_CHANGE) {
 		return
 	}
 	if !c.ChargeSignatureChecks(member, len(viewChange.Lock.GetSignatures())) {

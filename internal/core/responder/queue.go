@@ -32,8 +32,8 @@ type lane int
 
 const (
 	laneRevocations lane = iota
-	// lanePrimaryWrites has the new writes at the primary. A quorum masks any other member's backlog, so no gateway sheds load
-	// for one member's, but every write waits for the primary's.
+	// lanePrimaryWrites has the new writes at the primary. A quorum masks any other member's backlog, so no gateway sheds
+	// load for one member's, but every write waits for the primary's.
 	lanePrimaryWrites
 	// laneContinued has later rounds, and the requests that have waited elsewhere.
 	laneContinued
