@@ -57,29 +57,33 @@ type Link struct {
 	sentEpochs [wire.RetainedEpochCount]wire.Digest
 }
 
-// auditedSink passes the loop's audit records on before any statement leaves.
+// auditedSink passes the loop's audit records on before any statement leaves, and counts the bytes.
 type auditedSink struct {
 	exchange.Sink
 	evaluator *evaluator
+	usage     *usageCounters
 }
 
 func (s auditedSink) Send(message []byte) {
 	s.evaluator.queries.EndBatch()
+	s.usage.sentBytes.Add(uint64(len(message)))
 	s.Sink.Send(message)
 }
 
 func (s auditedSink) SendBulk(message []byte) {
 	s.evaluator.queries.EndBatch()
+	s.usage.sentBytes.Add(uint64(len(message)))
 	s.Sink.SendBulk(message)
 }
 
 // AddLink takes the connection of a gateway whose certificate the driver has verified, the member index of its company,
 // and wire.LinkRequest.MemberListVersion.
 func (l *Loop) AddLink(sink exchange.Sink, company int, memberListVersion uint64) *Link {
+	owner := &l.server.companies[company]
 	link := &Link{
 		loop: l, company: company, memberListVersion: memberListVersion, handshakes: map[uint32]*Handshake{},
-		outbox:           exchange.Outbox{Sink: auditedSink{Sink: sink, evaluator: l.evaluator}},
-		strangerChannels: accounting.Quota{Limit: maxStrangersPerLink, Parent: &l.server.companies[company].strangerChannels},
+		outbox:           exchange.Outbox{Sink: auditedSink{Sink: sink, evaluator: l.evaluator, usage: &owner.usage}},
+		strangerChannels: accounting.Quota{Limit: maxStrangersPerLink, Parent: &owner.strangerChannels},
 	}
 	l.links = append(l.links, link)
 	return link
@@ -97,6 +101,7 @@ func (k *Link) Close() {
 
 // HandleMessage queues the rows of a message, which it does not retain. After an error, the driver closes the link.
 func (k *Link) HandleMessage(message []byte, now time.Time) error {
+	k.loop.server.companies[k.company].usage.receivedBytes.Add(uint64(len(message)))
 	for len(message) > 0 && !k.isClosed.Load() {
 		kind, payload, rest, err := exchange.CutItem(message)
 		switch {

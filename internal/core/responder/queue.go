@@ -103,7 +103,7 @@ func (l *Loop) serveQueues() {
 	q := &l.queues
 	for turnCost := time.Duration(0); q.hasRows() && turnCost < maxTurnCost; {
 		company := q.order[0]
-		queue, longestWait := &q.companies[company], time.Duration(0)
+		queue, longestWait, earlierCost := &q.companies[company], time.Duration(0), turnCost
 		for queue.credit += companyQuantum; queue.credit > 0 && queue.requestCount > 0; {
 			l.prefetchRows(queue.lanes[laneNew].first)
 			l.prefetchRows(queue.lanes[laneContinued].first)
@@ -113,6 +113,7 @@ func (l *Loop) serveQueues() {
 			queue.credit, turnCost, longestWait = queue.credit-cost, turnCost+cost, max(longestWait, wait)
 		}
 		l.server.companies[company].delays.recordDelay(longestWait, l.uptime)
+		l.server.companies[company].usage.loopNs.Add(int64(turnCost - earlierCost))
 		q.order = slices.Delete(q.order, 0, 1)
 		if queue.requestCount > 0 {
 			q.order = append(q.order, company)

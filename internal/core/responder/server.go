@@ -123,6 +123,7 @@ type company struct {
 	diskReadCount    atomic.Int64
 	// delays has the times for which rows of the company's links have waited for a loop.
 	delays delayWindow
+	usage  usageCounters
 }
 
 // NewServer returns a Server without loops.

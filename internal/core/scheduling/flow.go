@@ -65,6 +65,8 @@ type Flow struct {
 	// workerLimits is nil for a tier without one. Only an identity's flow has budgets.
 	workerLimits                  [tierCount]*workerLimit
 	identityBudget, companyBudget *TimeBudget
+	// company is set only in an identity's flow.
+	company *Company
 }
 
 func (f *Flow) attachFlow(parent *Flow, share fairqueue.Share) {
@@ -92,7 +94,13 @@ func (f *Flow) addRunningCount(tier, count int) {
 }
 
 // Company holds the flows of one company.
-type Company struct{ flows [classCount]Flow }
+type Company struct {
+	flows     [classCount]Flow
+	chargedNs atomic.Int64
+}
+
+// GetChargedTime returns the sum of Worker.GetJobDuration over the company's jobs. It is safe for concurrent use.
+func (c *Company) GetChargedTime() time.Duration { return time.Duration(c.chargedNs.Load()) }
 
 // NewCompany returns a company with the same share as every other. It precedes the first job.
 func (s *Scheduler) NewCompany() *Company {
@@ -148,7 +156,7 @@ func (s *Source) GetFlow(class Class) *Flow {
 	if flow := s.flows[class].Load(); flow != nil {
 		return flow
 	}
-	created := &Flow{identityBudget: &s.budget, companyBudget: s.GroupBudget}
+	created := &Flow{identityBudget: &s.budget, companyBudget: s.GroupBudget, company: s.Company}
 	created.attachFlow(&s.Company.flows[class], identityShare)
 	s.flows[class].CompareAndSwap(nil, created)
 	return s.flows[class].Load()

@@ -152,6 +152,7 @@ func (s *Scheduler) dequeueJob(now time.Time) (queuedJob, bool) {
 func (s *Scheduler) chargeJob(worker *Worker, now time.Time) {
 	flow, duration := worker.lastFlow, worker.GetJobDuration(now)
 	flow.tiers[worker.lastTier].Charge(int64(duration))
+	flow.company.chargedNs.Add(int64(duration))
 	duration /= time.Duration(s.workerCount)
 	flow.identityBudget.ChargeTime(duration*identityBudgetDivisor, BudgetWindow, now)
 	if worker.lastTier == regularTier {

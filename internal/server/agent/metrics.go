@@ -23,7 +23,7 @@ var (
 	falseAnswersMetric = prometheus.NewDesc("heptad_agent_member_false_answers_total",
 		"Answers that no correct replica gives: outvoted by a quorum's for the same state, or with a forged digest, proof or signature.", []string{"member", "kind"}, nil)
 	lateAnswersMetric = prometheus.NewDesc("heptad_agent_member_late_answers_total",
-		"Requests that the member left unanswered beyond their timeout, and checks that it refused.",
+		"Periodic checks that the member refused, or left unanswered beyond their timeout.",
 		[]string{"member"}, nil)
 	lastCheckMetric = prometheus.NewDesc("heptad_agent_last_member_check_timestamp_seconds",
 		"When the agent last compared all members' answers, or 0.", nil, nil)

@@ -88,6 +88,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.addMetric(prometheus.CounterValue, "audit_unexported_bytes_total", "Read records deleted before their export.",
 		float64(c.countAuditLossBytes()), nil)
 	c.collectQuota(sink)
+	c.collectUsage(sink)
 	status, err := c.getNodeStatus(ctx)
 	if err != nil {
 		return

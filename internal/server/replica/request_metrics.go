@@ -3,6 +3,7 @@ package replica
 import (
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -45,6 +46,29 @@ func (m *requestMetrics) observeFrame(members *membership.MemberList, frame serv
 
 func (r *replica) observeFrame(frame service.FinishedRequest) {
 	r.monitor.requests.observeFrame(r.node.GetServingState().Members, frame)
+}
+
+// collectUsage reports each company of the member list, which bounds the label's values.
+func (c statusCollector) collectUsage(sink metricSink) {
+	driver, isResponder := c.path.(*responderDriver)
+	if !isResponder {
+		return
+	}
+	for company, member := range c.node.GetServingState().Members.Members {
+		addBytes := func(direction string, byteCount uint64) {
+			sink.addMetric(prometheus.CounterValue, "company_bytes_total", "Bytes on the links of a company's gateways.",
+				float64(byteCount), prometheus.Labels{"company": member.Name, "direction": direction})
+		}
+		addWork := func(executor string, duration time.Duration) {
+			sink.addMetric(prometheus.CounterValue, "company_work_seconds_total", "Time spent on a company's requests.",
+				duration.Seconds(), prometheus.Labels{"company": member.Name, "executor": executor})
+		}
+		usage := driver.GetUsage(company)
+		addBytes("received", usage.ReceivedBytes)
+		addBytes("sent", usage.SentBytes)
+		addWork("loop", usage.LoopTime)
+		addWork("worker", usage.WorkerTime)
+	}
 }
 
 // collectQuota reports only this replica's company, as a quota query does.

@@ -97,6 +97,8 @@ func checkEndpoints(t *testing.T, book *runbook) {
 	}
 	require.Contains(t, metrics, `heptad_issuer_calls_total{call="unwrap",outcome="ok"}`)
 	require.Regexp(t, `heptad_replica_quota_used\{resource="keys"\} [1-9]`, metrics)
+	require.Regexp(t, `heptad_replica_company_bytes_total\{company="org1",direction="sent"\} [1-9]`, metrics)
+	require.Regexp(t, `heptad_replica_company_work_seconds_total\{company="org1",executor="worker"\} \S*[1-9]`, metrics)
 	require.NotContains(t, metrics, "database-password")
 
 	var alerts struct {
