@@ -97,6 +97,9 @@ func (p *peer) addRoundTrip(roundTrip, runningTime time.Duration) {
 // GetPeerMinRoundTrip returns a member's round trip without queueing, or 0 if it is not known.
 func (c *Core) GetPeerMinRoundTrip(member int) time.Duration { return c.peers[member].minRoundTrip }
 
+// GetPeerLinkDelay returns the part of a member's round trip that queues cause.
+func (c *Core) GetPeerLinkDelay(member int) time.Duration { return max(0, c.peers[member].linkDelay) }
+
 // IsCounted reports whether a member's statements count toward thresholds (K3).
 func (c *Core) IsCounted(member int) bool {
 	return c.members.IsVoter(member) && (!c.epoch.IsSuspended(member) || c.isEpochSuperseded())

@@ -105,7 +105,8 @@ type Admission struct {
 	Err    error
 }
 
-// AdmitRequest verifies a client's request and checks its signers (W1, W6). It is safe for concurrent use, and retains encoded.
+// AdmitRequest verifies a client's request, checks its signers (W1, W6), and refuses a write that must wait for a later
+// protocol version (M9). It is safe for concurrent use, and retains encoded.
 func (n *Node) AdmitRequest(encoded []byte, now time.Time) Admission {
 	parsed, err := operation.ParseRequest(encoded, n.genesis.ClusterID)
 	if err == nil {
@@ -128,13 +129,9 @@ func (n *Node) AdmitRequest(encoded []byte, now time.Time) Admission {
 	if admission.Err == nil {
 		n.authenticatedRequests.AddRequest(request)
 		admission.GatewayCompany = admission.signer.Member
+		admission.Err = n.machine.CheckProtocolVersion(request)
 	}
 	return admission
-}
-
-// CheckProtocolVersion is state.Machine.CheckProtocolVersion. It is safe for concurrent use.
-func (n *Node) CheckProtocolVersion(request *operation.Request) error {
-	return n.machine.CheckProtocolVersion(request)
 }
 
 func (e RequestReceived) applyTo(n *Node) {

@@ -253,7 +253,7 @@ func (n *Node) GetStatus(now time.Time) Status {
 		status.Peers[member] = PeerStatus{
 			IsBound: n.peers[member].binding != nil, Status: received,
 			StatusTime: n.clock.ConvertToWallTime(n.peers[member].statusArrivalTime),
-			RoundTrip:  roundTrip, LinkDelay: max(0, roundTrip-n.core.GetPeerMinRoundTrip(member)),
+			RoundTrip:  roundTrip, LinkDelay: n.core.GetPeerLinkDelay(member),
 			DiskLatency: n.peers[member].peakDiskLatency,
 		}
 	}

@@ -1,22 +1,23 @@
 package quorum
 
-import "time"
+import (
+	"time"
+
+	"github.com/rivenmoor/heptad/internal/base/tokenbucket"
+)
 
 // Pacer limits the hints and reads of watches to one per Interval, after a burst of BurstCount. So a
 // rare change is not delayed, and a frequently written key costs no more than one written per Interval.
 type Pacer struct {
 	Interval   time.Duration
 	BurstCount int
-	nextTime   time.Time
+	bucket     tokenbucket.Bucket
 }
 
-// GetDelay returns how long the next event must wait; zero or less if it need not.
-func (p *Pacer) GetDelay(now time.Time) time.Duration { return p.nextTime.Sub(now) }
+// GetDelay returns how long the next event must wait; zero if it need not.
+func (p *Pacer) GetDelay(now time.Time) time.Duration { return p.bucket.GetDebt(now) }
 
-// RecordEvent counts one event.
+// RecordEvent counts one event. The charge is dated back by the burst, so a later change of Interval alters no delay.
 func (p *Pacer) RecordEvent(now time.Time) {
-	if earliest := now.Add(-time.Duration(p.BurstCount-1) * p.Interval); p.nextTime.Before(earliest) {
-		p.nextTime = earliest
-	}
-	p.nextTime = p.nextTime.Add(p.Interval)
+	p.bucket.ChargeCost(now.Add(-time.Duration(p.BurstCount-1)*p.Interval), p.Interval)
 }

@@ -45,17 +45,5 @@ func openNode(config node.Config, now time.Time) (Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return versionCheckingNode{opened}, nil
-}
-
-// versionCheckingNode refuses the clients' writes that must wait for the switch (M9). The simulator runs a plain node,
-// which commits all that a cluster with replicas of an earlier release can.
-type versionCheckingNode struct{ *node.Node }
-
-func (n versionCheckingNode) AdmitRequest(encoded []byte, now time.Time) node.Admission {
-	admission := n.Node.AdmitRequest(encoded, now)
-	if admission.Err == nil {
-		admission.Err = n.CheckProtocolVersion(admission.Request)
-	}
-	return admission
+	return opened, nil
 }

@@ -71,6 +71,8 @@ type Options struct {
 	HasRestore bool
 	// HasBaseRules selects a cluster that has not switched to a later protocol version.
 	HasBaseRules bool
+	// AdmitsWritesBeforeSwitch makes the replicas accept every client's write under those rules, as earlier releases did.
+	AdmitsWritesBeforeSwitch bool
 	// FaultInterval is the mean time between untriggered faults.
 	FaultInterval time.Duration
 	// MemberListInterval, if not zero, is the time between attempts to change the member list.

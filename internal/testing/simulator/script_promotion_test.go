@@ -108,7 +108,7 @@ func TestM11ExpelledMembersCountAsFaultyUntilTheyAreReplaced(t *testing.T) {
 func TestM11CandidateRaisesNoFaultCountBeforeSwitchOfRules(t *testing.T) {
 	t.Parallel()
 	options := DefaultOptions(5)
-	options.SpareCount, options.HasBaseRules = 2, true
+	options.SpareCount, options.HasBaseRules, options.AdmitsWritesBeforeSwitch = 2, true, true
 	s := startClusterWithOptions(t, options)
 	s.AddMember(5)
 	waitForVoters(t, s, 0, 1, 2, 3, 4, 5)

@@ -41,6 +41,14 @@ type checkedNode struct {
 	owner *process
 }
 
+func (n checkedNode) AdmitRequest(encoded []byte, now time.Time) node.Admission {
+	admission := n.Node.AdmitRequest(encoded, now)
+	if n.owner.simulation.options.AdmitsWritesBeforeSwitch && errors.Is(admission.Err, state.ErrSwitchRequired) {
+		admission.Err = nil
+	}
+	return admission
+}
+
 func (n checkedNode) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
 	answer, err := n.Node.Read(reader, query, sequence, includesResult)
 	n.checkAnswer(reader, query, answer, err)

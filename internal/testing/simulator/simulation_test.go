@@ -76,7 +76,7 @@ func TestFixedSeedsBeforeSwitchOfRules(t *testing.T) {
 	t.Parallel()
 	for seed := uint64(FirstRestoreSeed); seed < FirstRestoreSeed+16; seed++ {
 		options := DrawOptions(seed)
-		options.HasBaseRules = true
+		options.HasBaseRules, options.AdmitsWritesBeforeSwitch = true, true
 		runSeedInParallel(t, options)
 	}
 }
