@@ -64,3 +64,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [2407-ci-on-a-starved-machine](2407-ci-on-a-starved-machine.md) | CI ran hundreds of clusters at once on a machine that had lost most of its cores |
 | [2970-catalogues-of-faults-and-attacks](2970-catalogues-of-faults-and-attacks.md) | The faults of other BFT systems and the attacks on independent requests, with their tests |
 | [2990-assertions-that-had-been-loosened](2990-assertions-that-had-been-loosened.md) | Fault tests that had been changed to pass, and what their restored assertions show |
+| [3120-a-forgery-that-no-host-can-prove](3120-a-forgery-that-no-host-can-prove.md) | The test of lying members expected a proof that no host can have |

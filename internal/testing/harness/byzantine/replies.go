@@ -67,7 +67,7 @@ func (n *wrappedNode) Read(reader *membership.Identity, query *wire.Query, seque
 	case workload.StaleRead:
 		source = active.staleAnswers.getFirstAnswer(query, answer)
 	case workload.ForgeReply:
-		source = forgeAnswer(answer)
+		source = forgeAnswer(query, answer)
 	case workload.DenyWrites:
 		if start := active.startSequence.Load(); start != 0 && answer.LastChange > start {
 			if source, err = n.Node.Read(reader, query, start, true); err != nil {
@@ -96,14 +96,15 @@ func buildAnswer(result *wire.QueryResult, lastChange uint64) *wire.ReadAnswer {
 }
 
 // forgeAnswer returns another value. Half of the forgeries keep the true digest, so that they would
-// be accepted together with the correct replicas' digests if the client did not hash the value.
-func forgeAnswer(answer *wire.ReadAnswer) *wire.ReadAnswer {
+// be accepted together with the correct replicas' digests if the client did not hash the value. A forged head never
+// does: a member check can prove only what a tag covers (Q2).
+func forgeAnswer(query *wire.Query, answer *wire.ReadAnswer) *wire.ReadAnswer {
 	if page := forgePage(answer); page != nil {
 		return buildAnswer(page, answer.LastChange)
 	}
 	value := &wire.KeyValue{Code: wire.Code_CODE_OK, Ciphertext: answer.ResultDigest, CurrentVersion: 1, Version: &wire.VersionMetadata{Version: 1}}
 	forged := buildAnswer(&wire.QueryResult{Code: wire.Code_CODE_OK, Value: value}, answer.LastChange)
-	if answer.ResultDigest[0]%2 == 0 {
+	if answer.ResultDigest[0]%2 == 0 && query.GetHead() == nil {
 		forged.ResultDigest = answer.ResultDigest
 	}
 	return forged
