@@ -111,6 +111,20 @@ func TestBoundedMapEvictsOnlyFullShard(t *testing.T) {
 	require.LessOrEqual(t, presentCount*entryBytes, maxBoundedMapBytes)
 }
 
+func TestBoundedMapEvictsNothingForReplacedEntries(t *testing.T) {
+	const keyCount, entryBytes = 100, maxBoundedMapBytes / boundedMapShardCount / 200
+	var cache boundedMap[int, int]
+	for index := range 200 * keyCount {
+		key := index % keyCount
+		if previous, isPresent := cache.getValue(key); index >= keyCount {
+			require.True(t, isPresent, "index=%d", index)
+			require.Equal(t, index-keyCount, previous)
+		}
+		cache.setValue(key, -1, entryBytes-index%7)
+		cache.updateValue(key, index)
+	}
+}
+
 // BenchmarkFleetAuthorization checks watches of 200,000 sessions in 5,000 namespaces. Their company has revoked a
 // workload, and one data key is installed per 20,000 queries.
 func BenchmarkFleetAuthorization(b *testing.B) {

@@ -37,6 +37,8 @@ type mapEntry[Key comparable, Value any] struct {
 	hash  uint64
 	key   Key
 	value Value
+	// byteCount is the entry's part of mapShard.byteCount.
+	byteCount int
 }
 
 func (s mapSlots[Key, Value]) getSlot(hash, distance uint64) *atomic.Pointer[mapEntry[Key, Value]] {
@@ -79,20 +81,27 @@ func (m *boundedMap[Key, Value]) getValue(key Key) (value Value, isPresent bool)
 	return value, false
 }
 
-// setValue takes the memory that key and value retain. A replaced entry stays counted until the shard's eviction.
+// setValue takes the memory that key and value retain. A replaced entry frees its part, because a revocation replaces
+// thousands of scopes, and the eviction of all others would stall every loop (journal/data-keys/3080).
 func (m *boundedMap[Key, Value]) setValue(key Key, value Value, byteCount int) {
 	shard, hash := m.getShard(key)
 	byteCount += cacheEntryOverheadBytes
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if slots := shard.slots.Load(); slots == nil || shard.byteCount+byteCount > maxBoundedMapBytes/boundedMapShardCount {
+	slots := shard.slots.Load()
+	if slots != nil {
+		if _, replaced := slots.findSlot(hash, key); replaced != nil {
+			shard.byteCount -= replaced.byteCount
+		}
+	}
+	if slots == nil || shard.byteCount+byteCount > maxBoundedMapBytes/boundedMapShardCount {
 		shard.entryCount, shard.byteCount = 0, 0
 		shard.slots.Store(new(make(mapSlots[Key, Value], minMapSlotCount)))
 	} else if shard.entryCount*slotsPerMapEntry >= len(*slots) {
 		shard.slots.Store(new(slots.buildDoubled()))
 	}
 	slot, previous := shard.slots.Load().findSlot(hash, key)
-	slot.Store(&mapEntry[Key, Value]{hash: hash, key: key, value: value})
+	slot.Store(&mapEntry[Key, Value]{hash: hash, key: key, value: value, byteCount: byteCount})
 	shard.byteCount += byteCount
 	if previous == nil {
 		shard.entryCount++
@@ -117,7 +126,7 @@ func (m *boundedMap[Key, Value]) updateValue(key Key, value Value) {
 	defer shard.mutex.Unlock()
 	if slots := shard.slots.Load(); slots != nil {
 		if slot, entry := slots.findSlot(hash, key); entry != nil {
-			slot.Store(&mapEntry[Key, Value]{hash: hash, key: entry.key, value: value})
+			slot.Store(&mapEntry[Key, Value]{hash: hash, key: entry.key, value: value, byteCount: entry.byteCount})
 		}
 	}
 }
