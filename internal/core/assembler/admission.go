@@ -214,7 +214,9 @@ func (r *request) waitForRoom() {
 // admitQueuedRequests returns when a request that waits for spare capacity may start, or never.
 func (g *Gateway) admitQueuedRequests() (wakeTime instant) {
 	wakeTime = never
-	for index := range g.admission.queues {
+	for position := range queueCount {
+		// Repetitions are first, or the first copies would leave no room for their minimum rate.
+		index := (position + int(repeatedReads)) % queueCount
 		for root := &g.admission.queues[index].root; !root.IsEmpty(); {
 			r, _ := root.Peek()
 			if !r.hasRoom((*window).hasRoom) {

@@ -317,3 +317,44 @@ func TestF3RepetitionsAndBulkRequestsGetOnlyTheSpareCapacity(t *testing.T) {
 		}
 	}
 }
+
+// The members' processors are busy with writes and garbage collections, so fewer rows would not shorten the delay.
+func TestF3DelayThatIsSmallBesideTheRoundTripRefusesNothing(t *testing.T) {
+	t.Parallel()
+	const delay = 20 * ms
+	f := newFleet(t)
+	for _, member := range f.members {
+		member.changeAnswer = func(_ *wire.RequestRow, answer *wire.AnswerRow) bool {
+			answer.QueueDelayMs += uint32(delay / ms)
+			f.schedule(delay, func() { member.send(exchange.KindAnswerRow, answer) })
+			return false
+		}
+	}
+	sent := f.runLoad(0.5, 3*time.Second)
+	f.runFor(time.Second)
+	checkAllWithin(t, sent, readDeadline)
+}
+
+func TestF3EpisodesOfDelayAtEachMemberRefuseNothing(t *testing.T) {
+	t.Parallel()
+	const duration = 8 * time.Second
+	f := newFleet(t)
+	drawDuration := func(mean time.Duration) time.Duration { return time.Duration(f.random.ExpFloat64() * float64(mean)) }
+	for _, member := range f.members {
+		var delay time.Duration
+		for startTime := drawDuration(600 * ms); startTime < duration; startTime += drawDuration(600 * ms) {
+			f.schedule(startTime, func() { delay = 10*ms + drawDuration(25*ms) })
+			startTime += drawDuration(300 * ms)
+			f.schedule(startTime, func() { delay = 0 })
+		}
+		member.changeAnswer = func(_ *wire.RequestRow, answer *wire.AnswerRow) bool {
+			answer.QueueDelayMs += uint32(delay / ms)
+			f.schedule(delay, func() { member.send(exchange.KindAnswerRow, answer) })
+			return false
+		}
+	}
+	f.runLoad(0.5, duration)
+	if refusedCount := f.gateway.statistics.RefusedCount; refusedCount != 0 {
+		t.Fatalf("F3 violated: refused_count=%d at half of the capacity", refusedCount)
+	}
+}

@@ -52,7 +52,12 @@ func (r *request) recordFirstAnswer(l *link, answer *wire.AnswerRow) {
 	switch answer.Rejection {
 	case wire.Rejection_REJECTION_NONE:
 		r.accepting.Add(member)
-		queueDelay = max(queueDelay, r.estimateNetworkQueue(l, latency))
+		networkDelay := r.estimateNetworkQueue(l, latency)
+		l.windows[r.class].tolerance = 0
+		if (r.class == smallReads || r.class == classWaiting) && networkDelay <= queueDelay+lateMargin {
+			l.windows[r.class].tolerance = min(g.ranking.quorumRoundTrip/2, maxTolerance)
+		}
+		queueDelay = max(queueDelay, networkDelay)
 		if r.isSmallWrite() && len(answer.Statements) > 0 {
 			queueDelay = l.windows[r.class].estimateWriteDelay(r.cost, latency, queueDelay)
 		}

@@ -25,6 +25,11 @@ const (
 	// twice the shortest by writeLatencyMargin. A window of writes holds few, because they take long.
 	writeLatencyMargin = 100 * time.Millisecond
 	minWriteWindow     = 4
+	// A member whose processors are busy with other work delays every row, however few there are. A delay of small reads
+	// that exceeds the target by at most half of the quorum's round trip, and by at most maxTolerance, may be of that
+	// kind. It starts no congestion, and ends one if maxToleratedCount intervals of a smaller window have not removed it.
+	maxTolerance      = 20 * time.Millisecond
+	maxToleratedCount = 2
 	// maxTransitTime bounds the time outside the member's queue for which a window has room.
 	maxTransitTime = time.Second
 )
@@ -64,9 +69,11 @@ var targetDelays = [classCount]time.Duration{
 // the rate at which the member answers, times the rows' time in transit plus the target delay. By Little's law, the
 // member's queue then has that delay.
 type window struct {
-	targetDelay   time.Duration
-	size, minSize float64
-	openCost      int
+	targetDelay, tolerance time.Duration
+	// toleratedCount is the number of consecutive intervals whose delay has exceeded the target within the tolerance.
+	toleratedCount int
+	size, minSize  float64
+	openCost       int
 	// minWriteLatency is that of the last write that had at most twice minSize of cost beside it, or of a faster one
 	// since.
 	minWriteLatency time.Duration
@@ -85,6 +92,8 @@ type window struct {
 	minDelay, minWriteDelay time.Duration
 	// transitSum adds each answer's cost times its seconds outside the member's queue.
 	transitSum float64
+	// excessSum does the same for its seconds in that queue beyond the target.
+	excessSum float64
 }
 
 func newWindow(class wire.RequestClass, now instant) window {
@@ -112,6 +121,7 @@ func (w *window) recordAnswer(now instant, cost int, latency, queueDelay time.Du
 	}
 	w.minDelay = min(w.minDelay, queueDelay)
 	w.transitSum += float64(cost) * min(max(0, latency-queueDelay), maxTransitTime).Seconds()
+	w.excessSum += float64(cost) * min(max(0, queueDelay-w.targetDelay), maxTransitTime).Seconds()
 	w.finishInterval(now)
 }
 
@@ -146,7 +156,7 @@ func (w *window) finishInterval(now instant) {
 		}
 		w.resize(now)
 		w.startTime, w.answeredCost, w.promptCost, w.transitSum = now, 0, 0, 0
-		w.minDelay, w.minWriteDelay = never, never
+		w.minDelay, w.minWriteDelay, w.excessSum = never, never, 0
 	}
 }
 
@@ -156,9 +166,18 @@ func (w *window) resize(now instant) {
 	if w.minWriteDelay != never {
 		w.minDelay = w.minWriteDelay
 	}
+	isCongested := w.minDelay > w.targetDelay
+	if w.toleratedCount++; !isCongested || w.minDelay > w.targetDelay+w.tolerance {
+		w.toleratedCount = 0
+	}
+	isTolerated := w.toleratedCount > maxToleratedCount || (w.toleratedCount > 0 && now >= w.calmTime)
+	// Without a standing queue, rows that wait for a member's pauses need room too, or the window could not grow.
+	if isTolerated || (w.tolerance > 0 && w.minDelay < minSaturatedDelay) {
+		isCongested, neededSize = false, neededSize+w.excessSum/(now-w.startTime).Seconds()
+	}
 	switch {
-	case w.minDelay > w.targetDelay && hasStalled:
-	case w.minDelay > w.targetDelay:
+	case isCongested && hasStalled:
+	case isCongested:
 		w.size, w.calmTime = max(w.minSize, neededSize), now+calmPeriod
 	case now < w.calmTime:
 		w.size = max(congestedHeadroom*neededSize, w.size)
