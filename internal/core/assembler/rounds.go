@@ -1,6 +1,7 @@
 package assembler
 
 import (
+	"slices"
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
@@ -180,6 +181,8 @@ func (r *request) advanceOpen() {
 		if r.tally.openCount > 0 && r.avoided&r.accepting != 0 && r.needsAvoidedMembers() {
 			r.assemble(r.named)
 		}
+	} else {
+		r.replaceOverdueSource()
 	}
 	if r.tally.openCount == 0 && r.accepting.GetCount() >= r.quorumSize {
 		if r.host.flushAtEndOfTurn(); g.config.ObserveQuorumWait != nil && r.kind != callRequest {
@@ -257,11 +260,7 @@ func (r *request) askForResults(counted quorum.MemberSet) {
 		if member < 0 {
 			continue
 		}
-		if r.source >= 0 && r.asked.Has(r.source) && !r.delivering.Has(r.source) {
-			r.gateway.links[r.source].health.recordSource(r.gateway.now, false)
-			r.gateway.statistics.FailedSourceCount++
-		}
-		r.source, r.isSourceDeferred = -1, false
+		r.dismissSource()
 		r.triedSources.Add(member)
 		sequence := t.getVote(group, member).sequence
 		r.askAgain(member, sequence, true, func(index int) bool {
@@ -271,6 +270,34 @@ func (r *request) askForResults(counted quorum.MemberSet) {
 		r.isAwaitingSource()
 		return
 	}
+}
+
+// replaceOverdueSource asks the nearest other member for the results before a quorum has answered, if that member is
+// far. Its round trip would otherwise follow the quorum's.
+func (r *request) replaceOverdueSource() {
+	g := r.gateway
+	if !r.isPlain || r.source < 0 || !r.owing.Has(r.source) || r.accepting == 0 || r.wantsAllResults {
+		return
+	}
+	member := g.getRanking().findNearest(r.asked &^ r.avoided &^ (1 << r.source))
+	isFar := member >= 0 && g.links[member].health.roundTrip > 2*lateMargin
+	if !isFar || !r.getAskable().Has(member) {
+		return
+	}
+	hasRefused := slices.ContainsFunc(r.tally.reads, func(read talliedRead) bool { return !read.stating.Has(member) })
+	if !hasRefused && r.isPast(r.members[r.source].resultDeadline) {
+		r.dismissSource()
+		r.askAgain(member, r.members[member].floor, true, func(int) bool { return true })
+	}
+}
+
+// dismissSource counts a failure of the first source, unless it has delivered a result or was judged already.
+func (r *request) dismissSource() {
+	if r.source >= 0 && r.asked.Has(r.source) && !r.delivering.Has(r.source) {
+		r.gateway.links[r.source].health.recordSource(r.gateway.now, false)
+		r.gateway.statistics.FailedSourceCount++
+	}
+	r.source, r.isSourceDeferred = -1, false
 }
 
 // isAwaitingSource reports that a member which owes results is not overdue, and wakes the request when it is. A source

@@ -449,3 +449,20 @@ func TestReadIsDecidedBesideAnyTwoFaultyMembers(t *testing.T) {
 		n.checkIdle()
 	})
 }
+
+func TestPausedSourceWithoutANearMemberIsReplacedBeforeTheQuorum(t *testing.T) {
+	n := newNetwork(t)
+	for index, roundTrip := range []time.Duration{ms, 43 * ms, 43 * ms, 57 * ms, 57 * ms, 78 * ms, 78 * ms} {
+		n.members[index].roundTrip = roundTrip
+	}
+	host := n.addHost()
+	n.sendReads(host, 50, 10*ms)
+	n.runFor(time.Second)
+	laterRoundCount := n.gateway.GetStatistics().LaterRoundCount
+	n.members[0].changeAnswer = omitAnswer
+	sent := host.sendRead(3)
+	n.runFor(time.Second)
+	sent.checkResult(t, "value 0", 2*43*ms+3*ms)
+	require.Equal(t, laterRoundCount+1, n.gateway.GetStatistics().LaterRoundCount)
+	n.checkIdle()
+}
