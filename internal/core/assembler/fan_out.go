@@ -10,11 +10,12 @@ import (
 )
 
 const (
-	// A host sends minBatchReadCount gets in one request only if its callers keep many open, so throughput matters more
-	// to it than a member's pause.
-	minBatchReadCount = 8
+	// A member is busy if it has minBusyReadCount of the gateway's reads open, and its latency exceeds its round trip by
+	// minBusyDelay. That includes the waits for a socket or a processor, which no member reports.
+	minBusyReadCount = 16
+	minBusyDelay     = 2 * time.Millisecond
 	// omissionPeriod is how long a member is omitted first after another has had to replace it.
-	omissionPeriod = 250 * time.Millisecond
+	omissionPeriod = 500 * time.Millisecond
 )
 
 // selectOmittedMembers returns those of reachable that get no first row unless the others are late or give no quorum
@@ -57,14 +58,22 @@ func (l *link) compareCost(other *link) int {
 	)
 }
 
-// canOmitMembers reports a first copy of gets under load, for which a further round trip is short.
+// canOmitMembers reports a first copy of gets for busy members, for which a further round trip is short.
 func (r *request) canOmitMembers() bool {
 	g := r.gateway
 	isPlainGet := r.isPlain && r.isSkippable && !r.isRepetition && !r.wantsAllResults
 	if !isPlainGet || g.getRanking().quorumRoundTrip > minUpdateRoundTrip {
 		return false
 	}
-	return len(r.tally.reads) >= minBatchReadCount || g.isSaturated()
+	return !g.hasQuorumOfCreditors(func(l *link) bool { return !l.isBusy(r.cost) })
+}
+
+// isBusy counts addedCost as open. It also takes a saturation for a delay, because a lasting queue raises the round
+// trip.
+func (l *link) isBusy(addedCost int) bool {
+	w := &l.windows[smallReads]
+	hasDelay := l.health.latency-l.health.roundTrip >= minBusyDelay || l.gateway.now < w.saturationEndTime
+	return hasDelay && w.openCost+addedCost >= minBusyReadCount
 }
 
 // askRemainingMembers asks the members that were omitted or too far behind, once the others are late or have all

@@ -8,7 +8,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// newOneSiteNetwork returns a warm network whose members are all 1 ms away.
+// newOneSiteNetwork returns a warm network whose members are all 1 ms away, and idle.
 func newOneSiteNetwork(t *testing.T) *network {
 	n := newNetwork(t)
 	for _, member := range n.members {
@@ -16,7 +16,18 @@ func newOneSiteNetwork(t *testing.T) *network {
 	}
 	n.runFor(100 * ms)
 	n.sendReads(n.addHost(), 20, 10*ms)
-	n.runFor(time.Second)
+	n.runFor(100 * ms)
+	n.gateway.statistics = Statistics{LinkedMembers: allMembers}
+	return n
+}
+
+// delayMembers adds a delay that no member reports, and lets the gateway measure it.
+func (n *network) delayMembers() *network {
+	for _, member := range n.members {
+		member.roundTrip += 3 * minBusyDelay
+	}
+	n.sendReads(n.addHost(), 100, ms)
+	n.runFor(100 * ms)
 	for _, member := range n.members {
 		member.rows = nil
 	}
@@ -24,22 +35,22 @@ func newOneSiteNetwork(t *testing.T) *network {
 	return n
 }
 
-// sendBatches sends 200 requests of minBatchReadCount reads in 1 s, and waits for their ends.
+// sendBatches sends 200 requests of minBusyReadCount reads in 1 s, and waits for their ends.
 func (n *network) sendBatches() (sent []*sentRequest) {
 	host := n.addHost()
 	for range 200 {
-		sent = append(sent, host.sendRead(minBatchReadCount))
+		sent = append(sent, host.sendRead(minBusyReadCount))
 		n.runFor(5 * ms)
 	}
 	n.runFor(time.Second)
 	return sent
 }
 
-func TestQ5BatchesGoToAQuorumOfNearMembersInTurn(t *testing.T) {
-	n := newOneSiteNetwork(t)
+func TestQ5BusyNearMembersTakeTurnsInAQuorum(t *testing.T) {
+	n := newOneSiteNetwork(t).delayMembers()
 	sent := n.sendBatches()
 	for _, request := range sent {
-		request.checkResult(t, "value 0", 3*ms)
+		request.checkResult(t, "value 0", 9*ms)
 	}
 	if rowCount := n.gateway.GetStatistics().RowCount; rowCount != uint64(quorumSize*len(sent)) {
 		t.Fatalf("rows=%d for %d requests, expected %d each", rowCount, len(sent), quorumSize)
@@ -52,13 +63,14 @@ func TestQ5BatchesGoToAQuorumOfNearMembersInTurn(t *testing.T) {
 	n.checkIdle()
 }
 
-func TestQ5SingleReadsAndDistantQuorumsOmitNoMember(t *testing.T) {
-	near, far := newOneSiteNetwork(t), newWarmNetwork(t)
-	near.sendReads(near.addHost(), 200, 5*ms)
+func TestQ5FewReadsIdleMembersAndDistantQuorumsOmitNoMember(t *testing.T) {
+	few, idle, far := newOneSiteNetwork(t).delayMembers(), newOneSiteNetwork(t), newWarmNetwork(t).delayMembers()
+	few.sendReads(few.addHost(), 200, 5*ms)
+	idle.sendBatches()
 	far.sendBatches()
-	for _, n := range []*network{near, far} {
+	for name, n := range map[string]*network{"few": few, "idle": idle, "far": far} {
 		if rowCount := n.gateway.GetStatistics().RowCount; rowCount != 200*memberCount {
-			t.Errorf("rows=%d for 200 requests, expected %d each", rowCount, memberCount)
+			t.Errorf("%s: rows=%d for 200 requests, expected %d each", name, rowCount, memberCount)
 		}
 	}
 }
@@ -97,11 +109,11 @@ func TestQ5TwoFaultyMembersDelayFewBatchesBriefly(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newOneSiteNetwork(t)
+			n := newOneSiteNetwork(t).delayMembers()
 			n.members[2].changeAnswer, n.members[5].changeAnswer = changeAnswer, changeAnswer
 			sent := n.sendBatches()
 			for _, request := range sent {
-				request.checkResult(t, "value 0", 35*ms)
+				request.checkResult(t, "value 0", 60*ms)
 			}
 			if count := n.gateway.GetStatistics().WidenedCount; count == 0 || count > uint64(len(sent)/10) {
 				t.Fatalf("widened=%d of %d requests, expected up to a tenth, and some", count, len(sent))
