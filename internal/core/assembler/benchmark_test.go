@@ -1,6 +1,8 @@
 package assembler
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
@@ -55,4 +57,61 @@ func BenchmarkRead(b *testing.B) {
 	for b.Loop() {
 		replayRead()
 	}
+}
+
+// BenchmarkFleetRead is BenchmarkRead with so many open requests and hosts that an answer finds none in the cache.
+func BenchmarkFleetRead(b *testing.B) {
+	const requestCount, rowsPerMessage = 16 << 10, 24
+	n := newNetwork(b)
+	g, now := n.gateway, n.getTime()
+	content := wire.Encode(&wire.RequestContent{Number: 2, Reads: append([]byte{70}, make([]byte, 70)...)})
+	request := exchange.AppendItem(nil, exchange.KindRequest, &wire.HostRequest{
+		Content: content, Members: uint64(allMembers), QuorumSize: quorumSize, EpochDigest: epochDigest[:],
+		Credentials: make([]byte, memberCount*exchange.CredentialSize),
+	})
+	result := make([]byte, 620)
+	statement := n.keys[0].AppendStatement(nil, &exchange.Claim{
+		RequestDigest: exchange.ComputeRequestDigest(content), EpochDigest: epochDigest,
+		ResultDigest: exchange.ComputeResultDigest(result),
+	})
+	for member := range memberCount {
+		g.SetLink(now, member, &discardingSink{})
+		_ = g.links[member].addEpoch(epochRecordBytes)
+		g.links[member].windows[smallReads].size = 2 * requestCount
+	}
+	hosts := make([]*Host, requestCount)
+	for index := range hosts {
+		hosts[index] = g.AddHost(now, &discardingSink{})
+	}
+	order, results := rand.New(rand.NewPCG(1, 1)).Perm(requestCount), exchange.AppendResult(nil, 0, result)
+	var message []byte
+	var answer wire.AnswerRow
+	var ids [requestCount]uint32
+	for b.Loop() {
+		for _, index := range order {
+			_ = hosts[index].HandleMessage(now, request)
+		}
+		g.FinishTurn(now)
+		for slot, r := range g.requests.slots {
+			ids[slot] = r.id
+		}
+		for member := range memberCount {
+			for slots := range slices.Chunk(order, rowsPerMessage) {
+				message = message[:0]
+				for _, slot := range slots {
+					answer = wire.AnswerRow{Id: ids[slot], Sequence: 1, Statements: statement}
+					if member == 0 {
+						answer.Results, answer.EpochDigest = results, epochDigest[:]
+					}
+					message = exchange.AppendItem(message, exchange.KindAnswerRow, &answer)
+				}
+				_ = g.HandleLinkMessage(now, member, message)
+				g.FinishTurn(now)
+			}
+		}
+		if statistics := g.GetStatistics(); statistics.OpenRequestCount+int(statistics.FailedCount) != 0 {
+			b.Fatalf("statistics=%+v, expected a decision for each request", statistics)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*requestCount), "ns/read")
 }

@@ -79,23 +79,31 @@ func (g *Gateway) SetLink(now time.Time, member int, sink exchange.Sink) {
 // driver closes the link.
 func (g *Gateway) HandleLinkMessage(now time.Time, member int, message []byte) error {
 	g.setTime(now)
-	l := g.links[member]
-	return forEachItem(message, func(kind exchange.Kind, payload []byte) error {
-		switch kind {
-		case exchange.KindAnswerRow:
-			return l.handleAnswer(payload)
-		case exchange.KindNotice:
-			return l.forwardNotice(payload)
-		case exchange.KindHandshake:
-			return l.forwardHandshake(payload)
-		case exchange.KindEpoch:
-			return l.addEpoch(payload)
-		case exchange.KindMemberListStep:
-			return g.config.HandleMemberListStep(member, payload)
-		default:
-			return nil
+	for l := g.links[member]; len(message) > 0; {
+		byteCount := l.prefetchAnswers(message)
+		if err := forEachItem(message[:byteCount], l.handleItem); err != nil {
+			return err
 		}
-	})
+		message = message[byteCount:]
+	}
+	return nil
+}
+
+func (l *link) handleItem(kind exchange.Kind, payload []byte) error {
+	switch kind {
+	case exchange.KindAnswerRow:
+		return l.handleAnswer(payload)
+	case exchange.KindNotice:
+		return l.forwardNotice(payload)
+	case exchange.KindHandshake:
+		return l.forwardHandshake(payload)
+	case exchange.KindEpoch:
+		return l.addEpoch(payload)
+	case exchange.KindMemberListStep:
+		return l.gateway.config.HandleMemberListStep(l.member, payload)
+	default:
+		return nil
+	}
 }
 
 func (l *link) handleAnswer(payload []byte) error {
