@@ -47,11 +47,12 @@ The backups keep one lane, because the delay that they report for writes is what
 | Attempt | Result |
 |---|---|
 | A write's timeout for the reads of watches, which members hold for a block | In a simulated fleet on four sites, 119 copies fell to 104 of 4,600 requests if execution took 25 ms, and nothing changed at 10 ms. Removed |
+| The lane for writes at every member, which would also complete compact proposals sooner | In the simulated surge of gets and puts, timely gets fell from 1,638 to 1,292 a second, and timely puts from 29 to 18%. Removed |
 | A delay that lets signatures form batches | Not built. A batch saves a quarter ([61](../consensus/0061-signature-verification.md)), which is under 3% of a replica |
 
 ## What stands in the way
 
-**Collections.** A replica collects every 23 s, for about 2 s. Marking takes 2.2 to 3.3 CPU seconds, and write barriers 1.1 to 1.9 more, a quarter of them in the queue of prefetches.
+**Collections** ([3043](3043-collections-at-the-primary.md)). A replica collects every 23 s, for about 2 s. Marking takes 2.2 to 3.3 CPU seconds, and write barriers 1.1 to 1.9 more, a quarter of them in the queue of prefetches.
 The machine is then full: in those seconds a replica's execution stage took 110 to 360 ms instead of 10 to 20, and its reads 35 to 90 ms. Some replica is collecting about half of the time, and a timely quorum has room for few more.
 The remedies are fewer pointers in the heap, or more cores than 8 virtual ones that also run a tunnel.
 

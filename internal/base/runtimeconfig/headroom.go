@@ -16,9 +16,10 @@ const (
 	// touches under 1% of the requests.
 	minCollectionInterval = 10 * time.Second
 	maxCollectionInterval = time.Minute
-	// The time of a collection follows the part of the heap that has pointers. Above baseScanBytes of that, the
-	// limit of the headroom grows in proportion. The intervals grow with the square root, which divides the cost of a
-	// larger heap between memory and processor time.
+	// The time of a collection follows the part of the heap that has pointers. Above baseScanBytes of that it grows at
+	// least with the square, because the runtime's metadata no longer fits the caches, and so does the limit of the
+	// headroom (journal/performance/3043-collections-at-the-primary.md). The intervals grow with the square root of that
+	// time, which divides the cost of a larger heap between memory and processor time.
 	baseScanBytes = 128 << 20
 	// minPercent keeps a live heap that outgrows the headroom from being collected continuously.
 	minPercent = 50
@@ -69,7 +70,7 @@ type headroom struct {
 // computePercent takes the outcome of a collection, and returns the percentage for the next.
 func (h *headroom) computePercent(liveBytes, scanBytes uint64, interval time.Duration) int {
 	maxBytes, maxSpareBytes := h.maxBytes, h.maxSpareBytes
-	if scale := float64(scanBytes) / baseScanBytes; scale > 1 {
+	if scale := math.Pow(float64(scanBytes)/baseScanBytes, 2); scale > 1 {
 		scaledBytes := min(uint64(scale*float64(min(maxBytes, maxSpareBytes))), h.maxScaledBytes)
 		maxBytes, maxSpareBytes = max(maxBytes, scaledBytes), max(maxSpareBytes, scaledBytes)
 		interval = time.Duration(float64(interval) / math.Sqrt(scale))

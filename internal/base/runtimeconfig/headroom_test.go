@@ -27,7 +27,7 @@ func TestHeadroomGrowsWithScannedHeapUpToItsShareOfMemory(t *testing.T) {
 	for maxScaledBytes, expectedPercent := range map[uint64]int{500: 100, 3000: 300, 9000: 400} {
 		state, percent := headroom{basePercent: 200, maxBytes: 1000, maxSpareBytes: 2000, maxScaledBytes: maxScaledBytes}, 0
 		for range 4 {
-			percent = state.computePercent(1000, 4*baseScanBytes, 3*minCollectionInterval/2)
+			percent = state.computePercent(1000, 2*baseScanBytes, 3*minCollectionInterval/2)
 		}
 		require.Equal(t, expectedPercent, percent, "maxScaledBytes=%d", maxScaledBytes)
 	}
@@ -36,7 +36,7 @@ func TestHeadroomGrowsWithScannedHeapUpToItsShareOfMemory(t *testing.T) {
 func TestHeadroomOfLargeHeapStaysAtItsBaseWhileCollectionsAreRare(t *testing.T) {
 	state := headroom{basePercent: 200, maxBytes: 1000, maxSpareBytes: 2000, maxScaledBytes: 9000}
 	for range 4 {
-		require.Equal(t, 50, state.computePercent(2000, 9*baseScanBytes, 4*minCollectionInterval))
+		require.Equal(t, 50, state.computePercent(2000, 3*baseScanBytes, 4*minCollectionInterval))
 	}
 }
 
