@@ -73,7 +73,9 @@ func TestClusterThatHaltedAtBlockOfPreviousEpochResumes(t *testing.T) {
 	t.Parallel()
 	for _, decidedCount := range []int{0, 1, 6} {
 		t.Run(fmt.Sprint("decided_count=", decidedCount), func(t *testing.T) {
-			s := New(DefaultOptions(7))
+			options := DefaultOptions(7)
+			options.AdmitsWritesBeforeSwitch = true
+			s := New(options)
 			dropMessages(s, func(Packet) bool { return true })
 			require.NoError(t, s.RunFor(20*time.Millisecond))
 			revocation := s.RevokeKey(0, 3, s.genesis.Epoch.GetActiveKey(3))
@@ -123,7 +125,9 @@ func TestClusterThatHaltedAtBlockOfPreviousEpochResumes(t *testing.T) {
 func TestW6LockedBlockWithInvalidSignatureSurvivesUpgradeAndCatchUp(t *testing.T) {
 	t.Parallel()
 	for _, lockedCount := range []int{1, 5} {
-		s := New(DefaultOptions(7))
+		options := DefaultOptions(7)
+		options.AdmitsWritesBeforeSwitch = true
+		s := New(options)
 		dropMessages(s, func(Packet) bool { return true })
 		require.NoError(t, s.RunFor(20*time.Millisecond))
 		request := s.newByzantineHost(s.companies[byzantineCompany]).buildUnsignedWrite(ownSession)
