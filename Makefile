@@ -66,15 +66,22 @@ check-install:
 	go test -count=1 -timeout 15m -tags install -run TestInstallation ./internal/testing/endtoend
 
 # `test` is the quick tier, and `test-long` has every other package.
-.PHONY: build-tests test-long test-storage test-clusters test-clusters-split test-harness test-simulator
+.PHONY: build-tests test-long test-slow test-storage test-clusters test-clusters-split test-harness test-simulator
 CLUSTER_PACKAGES = $(filter-out %/endtoend/liars,$(shell go list ./internal/server/agent ./internal/testing/endtoend/...))
-LONG_PACKAGES = $(CLUSTER_PACKAGES) %/cmd/heptad-harness %/internal/testing/simulator
+# The tests of each of these take 20 to 100 CPU seconds.
+SLOW_PACKAGES = $(shell go list ./client $(addprefix ./internal/,cli/backup core/assembler network/connpool server/replica \
+	state storage/kvstore/... testing/harness/...))
+LONG_PACKAGES = $(SLOW_PACKAGES) $(CLUSTER_PACKAGES) %/cmd/heptad-harness %/internal/testing/simulator
+# `lint` and `build-tests` run vet, which analyzes every dependency.
 test:
-	go test -timeout 30m $(CLUSTER_TEST_FLAGS) $(PACKAGE_TEST_FLAGS) $(filter-out $(LONG_PACKAGES),$(shell go list ./...))
+	go test -vet=off -timeout 30m $(CLUSTER_TEST_FLAGS) $(PACKAGE_TEST_FLAGS) $(filter-out $(LONG_PACKAGES),$(shell go list ./...))
 test-long:
+	$(MAKE) test-slow
 	$(MAKE) test-clusters
 	$(MAKE) test-harness
 	$(MAKE) test-simulator
+test-slow:
+	go test -timeout 30m $(CLUSTER_TEST_FLAGS) $(PACKAGE_TEST_FLAGS) $(SLOW_PACKAGES)
 build-tests:
 	go test -exec true ./... >/dev/null
 test-clusters:
@@ -233,16 +240,19 @@ RACE_SKIPPED_TESTS ?= TestAgent/LargeReadBacklog TestAgent/LargePatchBacklog Tes
 	TestListAndScanFollowGrantThatIsWidenedBetweenPages TestListAndScanFollowGrantThatIsReplacedRepeatedly \
 	TestListIgnoresGrantsOfOtherGroups TestListFailsIfAccessKeepsChanging TestDeletionAfterManyPurgesSucceeds \
 	TestPurgeOfFullPageWithMostVersionsDoesBoundedWork TestAuthorizationMatchesModel TestMachineMatchesModelAndRestartedFollower
-.PHONY: build-race test-race test-race-state test-race-client mutation-test-short
+.PHONY: build-race test-race test-race-state test-race-client test-race-agent test-race-without-agent mutation-test-short
 build-race:
 	go test -race -exec true $(RACE_PACKAGES) ./internal/state ./client >/dev/null
 # The state's tests use one core for minutes and have no time limits, so they can run beside anything.
 test-race-state: RACE_PACKAGES = ./internal/state
 # The client's tests use about one core for minutes, so .ci/run starts them beside the steps that need few cores.
 test-race-client: RACE_PACKAGES = ./client
+# These two are test-race. The agent's tests take longer than all the others.
+test-race-agent: RACE_PACKAGES := $(filter ./internal/server/agent/%,$(RACE_PACKAGES))
+test-race-without-agent: RACE_PACKAGES := $(filter-out ./internal/server/agent/%,$(RACE_PACKAGES))
 # -p and -parallel keep the clusters from starving each other. Above the threshold, the detector maps its memory for an
 # allocation anew, and the default of 64 KiB makes tests with large values spend most of their time in page faults.
-test-race test-race-state test-race-client:
+test-race test-race-state test-race-client test-race-agent test-race-without-agent:
 	report_directory=$$(mktemp -d); trap 'rm -rf "$$report_directory"' EXIT; \
 	GORACE="log_path=$$report_directory/race clear_shadow_mmap_threshold=8388608" \
 		go test -race -count=1 -timeout 30m -p 4 -parallel 4 $(CLUSTER_TEST_FLAGS) \

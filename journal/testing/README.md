@@ -65,3 +65,5 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [2970-catalogues-of-faults-and-attacks](2970-catalogues-of-faults-and-attacks.md) | The faults of other BFT systems and the attacks on independent requests, with their tests |
 | [2990-assertions-that-had-been-loosened](2990-assertions-that-had-been-loosened.md) | Fault tests that had been changed to pass, and what their restored assertions show |
 | [3120-a-forgery-that-no-host-can-prove](3120-a-forgery-that-no-host-can-prove.md) | The test of lying members expected a proof that no host can have |
+| [3121-quick-tier-and-overlapping-steps](3121-quick-tier-and-overlapping-steps.md) | The quick tier took 15 minutes, and CI 28 |
+| [3122-bytes-and-work-per-company](3122-bytes-and-work-per-company.md) | Bytes and work per company |
