@@ -57,3 +57,16 @@ The machine is then full: in those seconds a replica's execution stage took 110 
 The remedies are fewer pointers in the heap, or more cores than 8 virtual ones that also run a tunnel.
 
 **Updates** are over a third of the evaluated reads. A member sends one for each prepared block that writes the key, although the gateway usually needs only the first one or two.
+
+## On real processes
+
+None of the changes has run at full size here. A local run on the four sites had 210 hosts, 500 gets and 1,000 writes of 4 KiB a second, on eight cores of a machine with a load average above 100.
+Those cores were full with both builds, and the primary's company sent at most 25 MB/s in all, so its bodies stayed near or below the budget. It showed no gain, and no violation or view change.
+
+| Three alternating runs | Before | After |
+|---|---|---|
+| The median write, ms | 1,098, 894, 670 | 958, 1,209, 791 |
+| The primary's company sent, Mbit/s | 186, 183, 203 | 184, 177, 196 |
+| Steal, cores | 4.3, 3.2, 1.1 | 4.0, 4.2, 3.7 |
+
+With 64-byte writes from 16 hosts (T5), a replica's profile is flat too: execution 17%, checkpoints 13%, loops 11%, admission 10%, the node's goroutine 8% and the embedded gateway 7%. I found no change there that gains more than a few percent.
