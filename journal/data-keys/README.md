@@ -65,4 +65,4 @@ Encryption, wraps and wrapping keys. [The main index](../README.md) lists the ke
 | [2660-what-a-revocation-costs](2660-what-a-revocation-costs.md) | What a revocation, a cold host and a login cost |
 | [2661-a-fetch-beside-the-read](2661-a-fetch-beside-the-read.md) | A fetch beside the read |
 | [2843-the-least-work-of-a-revocation](2843-the-least-work-of-a-revocation.md) | A revocation costs twice its least number of reads, and why the second read stays |
-| [3080-a-revocation-met-a-saturated-loop](3080-a-revocation-met-a-saturated-loop.md) | A revocation met a saturated loop |
+| [3080-why-a-revocation-made-requests-late](3080-why-a-revocation-made-requests-late.md) | A revocation emptied every replica's cache of scopes, and met a saturated loop of a gateway |

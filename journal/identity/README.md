@@ -90,3 +90,4 @@ Issuers, certificates, logins and revocation. [The main index](../README.md) lis
 | [2662-one-connection-to-an-issuer](2662-one-connection-to-an-issuer.md) | One connection to an issuer |
 | [2760-independent-test-of-approles](2760-independent-test-of-approles.md) | An independent test of AppRoles: exactly once held, and seven defects around it |
 | [2841-one-request-for-the-issuer-check](2841-one-request-for-the-issuer-check.md) | A login checks its issuer in one request, and does not take a slow cluster for a silent issuer |
+| [3081-logins-were-admitted-at-their-deadline](3081-logins-were-admitted-at-their-deadline.md) | In a lasting excess of new hosts, the issuer now admits the newest first |

@@ -43,3 +43,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [3020-the-full-load-and-a-power-loss](3020-the-full-load-and-a-power-loss.md) | A gateway had only two loops; a returning replica does more harm than a dead one |
 | [3042-what-limits-ten-thousand-writes](3042-what-limits-ten-thousand-writes.md) | The least work of `mass_rotation`, three limits that were removed, and what remains |
 | [3043-collections-at-the-primary](3043-collections-at-the-primary.md) | A collection takes 2 s at full size, and makes writes late if it is the primary's |
+| [3082-fleet-wide-events-on-four-cores](3082-fleet-wide-events-on-four-cores.md) | Hosts, logins, watches and an hour of churn with independent requests, on four cores |
