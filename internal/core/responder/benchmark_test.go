@@ -27,9 +27,8 @@ func (discardingDriver) RecordReads(*audit.ReadBuffer) {}
 
 func buildKey(index int) string { return fmt.Sprint(servicetest.Key, index) }
 
-// startGetLoad returns a function that prepares one message of gets of random hosts and keys. Every seventh asks for
-// the result.
-func startGetLoad(t testing.TB, hostCount, keyCount int) (f *fixture, buildMessage func() []byte) {
+// startHosts stores keyCount keys, and connects hosts whose answers are discarded.
+func startHosts(t testing.TB, hostCount, keyCount int) (f *fixture, hosts []*testHost) {
 	f = newFixture(t, func(config *Config) { config.Driver = discardingDriver{config.Driver} })
 	key, hosts := f.EnrollReader("app"), make([]*testHost, hostCount)
 	var puts []*wire.Operation
@@ -42,12 +41,19 @@ func startGetLoad(t testing.TB, hostCount, keyCount int) (f *fixture, buildMessa
 		f.ApplyOperation(chunk...)
 	}
 	f.advanceTime(0)
-	random := rand.New(rand.NewPCG(1, 1))
 	for index := range hosts {
 		hosts[index] = f.link.connectHost(key)
 	}
 	f.server.rates.Companies[0].Workloads.SetRate(1 << 30)
 	f.link.isDiscarding = true
+	return f, hosts
+}
+
+// startGetLoad returns a function that prepares one message of gets of random hosts and keys. Every seventh asks for
+// the result.
+func startGetLoad(t testing.TB, hostCount, keyCount int) (f *fixture, buildMessage func() []byte) {
+	f, hosts := startHosts(t, hostCount, keyCount)
+	random := rand.New(rand.NewPCG(1, 1))
 	return f, func() (message []byte) {
 		for range rowsPerTurn {
 			read := &wire.Read{Session: 1, Query: wire.NewGetQuery(buildKey(random.IntN(keyCount)), 0)}
@@ -79,6 +85,34 @@ func BenchmarkGetRow(b *testing.B) {
 		f.runTurn(message)
 	}
 	require.EqualValues(b, len(messages)*rowsPerTurn, f.counters.ReadCount.Load())
+}
+
+// BenchmarkBatchWithLaterRound measures a row of 16 gets, and a later round for two of them in the next turn.
+func BenchmarkBatchWithLaterRound(b *testing.B) {
+	const keyCount, readCount, rowCount = 100_000, 16, 8
+	f, hosts := startHosts(b, 16, keyCount)
+	random, messages := rand.New(rand.NewPCG(1, 1)), make([][2][]byte, b.N/rowCount+1)
+	for index := range messages {
+		for _, sender := range hosts[:rowCount] {
+			reads := make([]*wire.Read, readCount)
+			for readIndex := range reads {
+				reads[readIndex] = &wire.Read{Session: 1, Query: wire.NewGetQuery(buildKey(random.IntN(keyCount)), 0)}
+			}
+			row := sender.buildRequest(classRead, reads...).sealRow().row
+			row.IncludesResults = false
+			messages[index][0] = exchange.AppendItem(messages[index][0], exchange.KindRequestRow, row)
+			row.IsLaterRound, row.Selection = true, []byte{3, 11}
+			messages[index][1] = exchange.AppendItem(messages[index][1], exchange.KindRequestRow, row)
+		}
+	}
+	f.server.rates.Companies[0].Rounds.SetRate(1 << 30)
+	b.ReportAllocs()
+	b.ResetTimer()
+	for _, rounds := range messages {
+		f.runTurn(rounds[0])
+		f.runTurn(rounds[1])
+	}
+	require.EqualValues(b, len(messages)*rowCount*(readCount+2), f.counters.ReadCount.Load())
 }
 
 func TestGetRowAllocatesNothingBesidesItsEvaluation(t *testing.T) {

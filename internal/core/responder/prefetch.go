@@ -1,6 +1,9 @@
 package responder
 
 import (
+	"bytes"
+	"cmp"
+
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/internal/base/cpucache"
@@ -31,7 +34,7 @@ func (l *Loop) prefetchRows(first *request) {
 	var memory [prefetchCount]prefetchedRow
 	rows, channels := memory[:0], &l.server.channels
 	for r, readCount := first, 0; r != nil && readCount < prefetchCount; r = r.next {
-		r.isPrefetched, readCount = true, readCount+max(1, r.readCount)
+		r.isPrefetched, readCount = true, readCount+max(1, cmp.Or(len(r.row.Selection), r.readCount))
 		hasChannel := r.channel != nil || r.getCredential() != nil
 		if hasChannel && r.readCount > 0 && !r.isBulk() {
 			rows = append(rows, prefetchedRow{request: r, channel: r.channel})
@@ -89,19 +92,23 @@ func (c *Channel) queueSessions(queue *cpucache.Queue) {
 	}
 }
 
-// appendPlannedReads changes nothing in the channel, because the tag of r is not verified yet.
+// appendPlannedReads changes nothing in the channel, because the tag of r is not verified yet. It omits the
+// reads that a later round or an update does not select.
 func (c *Channel) appendPlannedReads(planned []evaluation.PlannedRead, r *request) []evaluation.PlannedRead {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for rest := r.content.Reads; len(rest) > 0 && len(planned) < prefetchCount; {
+	rest, selection := r.content.Reads, r.row.Selection
+	for readIndex := 0; len(rest) > 0 && len(planned) < prefetchCount; readIndex++ {
 		encoded, size := protowire.ConsumeBytes(rest)
+		if rest = rest[size:]; len(selection) > 0 && bytes.IndexByte(selection, byte(readIndex)) < 0 {
+			continue
+		}
 		session, query := wire.PeekRead(encoded)
 		if index, isOpen := c.sessions.findIndex(session); isOpen {
 			planned = append(planned, evaluation.PlannedRead{
 				Reader: c.sessions[index].reader, EncodedQuery: query, IncludesResult: r.row.IncludesResults,
 			})
 		}
-		rest = rest[size:]
 	}
 	return planned
 }
