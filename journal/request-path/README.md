@@ -79,3 +79,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2993-ci-with-the-tag](2993-ci-with-the-tag.md) | Why two scripts fail with the tag, with measured repairs, and a flaky test of striped links |
 | [2997-a-gateway-shares-results](2997-a-gateway-shares-results.md) | A cache of decided results and one fetch per changed value: members send a 32nd of a broadcast's bytes |
 | [2413-one-host-s-writes-stalled-for-43-s](2413-one-host-s-writes-stalled-for-43-s.md) | An open stall of one host's writes after an overload and a restart of all replicas |
+| [3060-a-quorum-of-busy-members](3060-a-quorum-of-busy-members.md) | Why streams had more throughput from 16 hosts, and what asking only q members gains and costs |
+| [3061-a-slow-source-and-cold-requests](3061-a-slow-source-and-cold-requests.md) | A company's late seconds were not its source; a gateway's prefetch; a replica's flat profile at full size |
