@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/base/retry"
+	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 )
 
 const (
@@ -49,8 +50,8 @@ func newWorker(reaper *Reaper, connection string) *worker {
 	return &worker{Reaper: reaper, connection: connection, failures: map[string]*dropFailure{}}
 }
 
-// runSteps pauses after each batch for as long as the batch took. So a mass expiry uses one connection for half of
-// the time, and one transaction of the cluster at a time.
+// runSteps pauses after each batch for as long as the batch took, and at least for idleInterval. So a mass expiry uses
+// one connection or one transaction of the cluster, for at most half of the time.
 func (w *worker) runSteps(ctx context.Context) {
 	logger := w.logger.With("connection", w.connection)
 	sweepLog, dropLog := errorLog{logger: logger}, errorLog{logger: logger}
@@ -61,9 +62,7 @@ func (w *worker) runSteps(ctx context.Context) {
 			startTime := w.getTime()
 			err := w.dropBatch(ctx, usernames)
 			dropLog.reportResult(ctx, "cannot drop the users of ended leases; retrying", err)
-			if pause = min(w.getTime().Sub(startTime), maxBatchDuration); err != nil {
-				pause = max(pause, idleInterval)
-			}
+			pause = min(max(w.getTime().Sub(startTime), idleInterval), maxBatchDuration)
 		}
 		retry.SleepFor(ctx, pause)
 	}
@@ -188,26 +187,31 @@ func (w *worker) dropBatch(ctx context.Context, usernames []string) error {
 	}
 	var purges []Write
 	var dropErr error
+	dropped := w.dropTogether(ctx, d, usernames, found)
 	startTime := w.getTime()
 	for index, username := range usernames {
+		if slices.Contains(dropped, username) {
+			continue
+		}
 		if w.getTime().Sub(startTime) >= maxBatchDuration {
 			if dropErr != nil {
 				dropErr = errors.Join(dropErr, w.disableUsers(ctx, d, usernames[index:], found[index:]))
 			}
 			break
 		}
-		lease := found[index]
-		if w.needsDrop(username, lease) {
-			if err := w.attemptDrop(ctx, d, cmp.Or(lease, &Lease{Username: username})); err != nil {
-				dropErr = fmt.Errorf("username=%s: %w", username, err)
-				continue
-			}
-			if found[index] != nil {
-				purges = append(purges, Write{Name: leasePrefix + username})
-			}
-			lease = nil
+		if lease := found[index]; !w.needsDrop(username, lease) {
+			w.updateCopy(username, lease)
+		} else if err := w.attemptDrop(ctx, d, cmp.Or(lease, &Lease{Username: username})); err != nil {
+			dropErr = fmt.Errorf("username=%s: %w", username, err)
+		} else {
+			dropped = append(dropped, username)
 		}
-		w.updateCopy(username, lease)
+	}
+	for _, username := range dropped {
+		if found[slices.Index(usernames, username)] != nil {
+			purges = append(purges, Write{Name: leasePrefix + username})
+		}
+		w.updateCopy(username, nil)
 	}
 	if len(purges) > 0 {
 		if err = w.store.Commit(ctx, purges...); err != nil {
@@ -217,6 +221,24 @@ func (w *worker) dropBatch(ctx context.Context, usernames []string) error {
 		}
 	}
 	return cmp.Or(dropErr, err)
+}
+
+// dropTogether returns those of usernames that the engine has dropped at once. It omits the users whose drops have
+// failed before, which would probably fail all.
+func (w *worker) dropTogether(ctx context.Context, d *database, usernames []string, found []*Lease) []string {
+	statementsByUser := map[string][]string{}
+	for index, username := range usernames {
+		if w.needsDrop(username, found[index]) && w.failures[username] == nil {
+			statementsByUser[username] = cmp.Or(found[index], &Lease{}).RevocationStatements
+		}
+	}
+	dropper, canDropTogether := d.LeaseEngine.(engine.BatchDropper)
+	if !canDropTogether || len(statementsByUser) < 2 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, databaseTimeout)
+	defer cancel()
+	return dropper.DropUsers(ctx, statementsByUser)
 }
 
 // needsDrop reports whether username is an orphan, or has an ended lease of this connection. lease is its record or

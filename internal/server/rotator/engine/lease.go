@@ -44,6 +44,13 @@ type LeaseEngine interface {
 	Close()
 }
 
+// BatchDropper is a LeaseEngine for which one drop of many users costs much less than a drop of each.
+type BatchDropper interface {
+	// DropUsers returns the users for which it has had the effect of DropUser. It omits each user that is absent or
+	// resists, and after any error all users, since DropUser handles and reports those cases.
+	DropUsers(ctx context.Context, statementsByUser map[string][]string) (dropped []string)
+}
+
 // UserLock is bound to one connection, so its one change is made under the lock or not at all.
 type UserLock interface {
 	// CreateUser runs the creation statements, which have passed CheckCreationStatements.

@@ -132,7 +132,7 @@ func (e *postgreSQLLeaseEngine) DropUser(ctx context.Context, username string, s
 		err = role.dropRole(ctx, statements)
 	}
 	if err != nil && !errors.Is(err, pgx.ErrNoRows) && errors.Is(role.findRole(ctx), pgx.ErrNoRows) && role.id != 0 {
-		return role.endSessions(ctx) // A concurrent drop has succeeded.
+		return endSessions(ctx, connection, role.id) // A concurrent drop has succeeded.
 	}
 	if errors.Is(err, pgx.ErrNoRows) {
 		return nil
@@ -172,15 +172,26 @@ func (r *postgreSQLRole) findRole(ctx context.Context) error {
 FROM pg_catalog.pg_roles WHERE rolname = $1`, r.name).Scan(&r.id, &r.isInherited)
 }
 
-func (r *postgreSQLRole) buildTerminationQuery() string {
-	return fmt.Sprintf("SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_activity WHERE usesysid = %d",
-		r.id)
+// buildTerminationQuery avoids the view pg_stat_activity, whose join can scan all roles.
+func buildTerminationQuery(roleIDs ...uint32) string {
+	return fmt.Sprintf("SELECT pg_catalog.pg_terminate_backend(pid) FROM pg_catalog.pg_stat_get_activity(NULL) "+
+		"WHERE usesysid = ANY('{%s}')", strings.ReplaceAll(strings.Trim(fmt.Sprint(roleIDs), "[]"), " ", ","))
 }
 
-// endSessions returns once the role has no session.
-func (r *postgreSQLRole) endSessions(ctx context.Context) error {
+func buildDisablingStatement(roleName string) string {
+	return "ALTER ROLE " + pgx.Identifier{roleName}.Sanitize() + " NOLOGIN PASSWORD NULL"
+}
+
+// buildOwnershipCondition returns an expression that is true if the role with the SQL expression roleID owns objects.
+func buildOwnershipCondition(roleID string) string {
+	return `EXISTS (SELECT FROM pg_catalog.pg_shdepend WHERE refclassid = 'pg_catalog.pg_authid'::regclass
+AND refobjid = ` + roleID + ` AND deptype = 'o' AND classid <> 'pg_catalog.pg_default_acl'::regclass)`
+}
+
+// endSessions returns once the roles have no session.
+func endSessions(ctx context.Context, connection *pgxpool.Conn, roleIDs ...uint32) error {
 	for {
-		result, err := r.connection.Exec(ctx, r.buildTerminationQuery())
+		result, err := connection.Exec(ctx, buildTerminationQuery(roleIDs...))
 		if err != nil || result.RowsAffected() == 0 {
 			return err
 		}
@@ -212,11 +223,11 @@ WHERE member = $1 AND pg_catalog.pg_has_role(roleid, CURRENT_USER, 'MEMBER')`, r
 // grantToAdministrator.
 func (r *postgreSQLRole) disableRole(ctx context.Context, grantErr error) error {
 	// A session can lock its own role's row, by an open transaction that changes its password.
-	disabling := "ALTER ROLE " + pgx.Identifier{r.name}.Sanitize() + " NOLOGIN PASSWORD NULL"
-	if err := executeStatement(ctx, r.connection, r.buildTerminationQuery()+"; "+disabling); err != nil {
+	disabling := buildDisablingStatement(r.name)
+	if err := executeStatement(ctx, r.connection, buildTerminationQuery(r.id)+"; "+disabling); err != nil {
 		return errors.Join(err, grantErr, executeStatement(ctx, r.connection, disabling))
 	}
-	return r.endSessions(ctx)
+	return endSessions(ctx, r.connection, r.id)
 }
 
 // dropRole disables the role first, so that it is unusable even if objects prevent its drop.
@@ -234,9 +245,8 @@ func (r *postgreSQLRole) dropRole(ctx context.Context, statements []string) erro
 	// DROP OWNED revokes privileges, but also deletes objects. REASSIGN OWNED would give the administrator's
 	// privileges to the role's views and SECURITY DEFINER functions. So a role with objects remains.
 	var exists, ownsObjects bool
-	err := r.connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE oid = $1),
-EXISTS (SELECT FROM pg_catalog.pg_shdepend WHERE refclassid = 'pg_catalog.pg_authid'::regclass AND refobjid = $1
-AND deptype = 'o' AND classid <> 'pg_catalog.pg_default_acl'::regclass)`, r.id).Scan(&exists, &ownsObjects)
+	err := r.connection.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_catalog.pg_roles WHERE oid = $1), `+
+		buildOwnershipCondition("$1"), r.id).Scan(&exists, &ownsObjects)
 	switch {
 	case err == nil && ownsObjects:
 		err = errors.New("the role is disabled, but owns objects; run REASSIGN OWNED, or add it to revocation_statements")
@@ -246,7 +256,8 @@ AND deptype = 'o' AND classid <> 'pg_catalog.pg_default_acl'::regclass)`, r.id).
 	if err != nil {
 		return errors.Join(err, statementErr)
 	}
-	return r.endSessions(ctx) // A login that had passed its checks before NOLOGIN may have been invisible.
+	// A login that had passed its checks before NOLOGIN may have been invisible.
+	return endSessions(ctx, r.connection, r.id)
 }
 
 func (e *postgreSQLLeaseEngine) ListUsers(ctx context.Context) ([]string, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/config"
+	"github.com/rivenmoor/heptad/internal/server/rotator/engine"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
@@ -79,4 +80,32 @@ func (l *leaseFixture) testDisableUser(t *testing.T) {
 		require.Error(t, l.server.logIn(t.Context(), created.Value))
 	}
 	require.NoError(t, e.DisableUser(endtoend.NewContext(t), "hp_absent"))
+}
+
+// testDropUsers checks that a batch ends sessions, runs statements, and omits a user that is absent or owns a table.
+func (l *leaseFixture) testDropUsers(t *testing.T) {
+	dropper, canDropTogether := l.openEngine(t).(engine.BatchDropper)
+	if !canDropTogether {
+		t.Skip("the engine drops one user at a time")
+	}
+	connected, owner, withStatements := l.issueWithoutAgent(t), l.issueWithoutAgent(t), l.issueWithoutAgent(t)
+	session := l.openSession(t, connected)
+	require.NoError(t, l.server.logIn(t.Context(), superuser, "CREATE TABLE billing.kept AS SELECT 1",
+		"ALTER TABLE billing.kept OWNER TO "+owner.Username))
+	const marker = "dropped_by_batch"
+	dropped := dropper.DropUsers(endtoend.NewContext(t), map[string][]string{
+		connected.Username: nil, owner.Username: nil, "hp_absent": nil,
+		withStatements.Username: {"CREATE ROLE " + marker + " -- a comment", "DROP OWNED BY {{name}}; DROP ROLE {{name}};"},
+	})
+	require.ElementsMatch(t, []string{connected.Username, withStatements.Username}, dropped)
+	waitForSessionEnd(t, session)
+	for name, expectedCount := range map[string]int{
+		connected.Username: 0, withStatements.Username: 0, owner.Username: 1, marker: 1,
+	} {
+		userCount, err := l.countUsers(t.Context(), name)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, userCount, name)
+	}
+	require.Error(t, l.server.logIn(t.Context(), owner.Value))
+	require.NoError(t, l.server.logIn(t.Context(), superuser, "DROP TABLE billing.kept"))
 }

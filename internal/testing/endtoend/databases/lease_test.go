@@ -189,6 +189,7 @@ func TestLeases(t *testing.T) {
 			t.Run("WithAgent", l.testWithAgent)
 			t.Run("SlowCreation", l.testSlowCreation)
 			t.Run("DisableUser", l.testDisableUser)
+			t.Run("DropUsers", l.testDropUsers)
 			t.Run("Announcement", l.testAnnouncement)
 			t.Run("RotatorDropsUsers", l.testRotatorDropsUsers)
 			logs := l.server.readLogs(t)
