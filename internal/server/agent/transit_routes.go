@@ -225,6 +225,8 @@ func (p *parameters) takeSettingsChange() func(*transit.Key) error {
 	p.requireFalse("exportable", "allow_plaintext_backup")
 	isDeletionAllowed := p.takeBoolean("deletion_allowed")
 	minDecryption, minEncryption := p.takeInteger("min_decryption_version"), p.takeInteger("min_encryption_version")
+	// Version 5.9.0 of the OpenTofu and Terraform provider misspells the name when it creates a key.
+	minEncryption = cmp.Or(minEncryption, p.takeInteger("min_encryption_versoin")) //nolint:misspell // See above.
 	period := p.takeDuration("auto_rotate_period")
 	return func(key *transit.Key) error {
 		settings := key.GetSettings()

@@ -59,7 +59,7 @@ func BenchmarkMigration(b *testing.B) {
 			"AppRoles: 250"},
 		{"apply", "heptad access apply access.toml", "Applied the plan"},
 		{"apply-roles", "heptad workload role apply approles.toml", "applied: 250"},
-		{"killed-import", "timeout -s KILL 40 " + importKeys + " || echo killed", "killed"},
+		{"killed-import", "timeout -s KILL 40 " + importKeys + " --progress && exit 1 || true", "/100000"},
 		{"resumed-import", importKeys, " unchanged, 0 skipped"},
 		{"repeated-import", importKeys, "100000 unchanged"},
 		{"verify", "heptad access verify-vault" + mountFlags + " || true", "Keys: 100000. Differences: 0 wider"},
