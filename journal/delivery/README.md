@@ -59,3 +59,4 @@
 | [2251-translation-of-vault-policies](2251-translation-of-vault-policies.md) | Translating Vault's policies without widening access |
 | [2252-time-of-a-migration](2252-time-of-a-migration.md) | Where the time of a migration goes |
 | [2570-test-of-the-migration](2570-test-of-the-migration.md) | What a second installation showed about the migration from Vault |
+| [3100-test-of-the-whole-migration](3100-test-of-the-whole-migration.md) | 45 of 49 checks with Vault stopped; a misspelled parameter of a real client; policies for leases |

@@ -44,3 +44,5 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [3042-what-limits-ten-thousand-writes](3042-what-limits-ten-thousand-writes.md) | The least work of `mass_rotation`, three limits that were removed, and what remains |
 | [3043-collections-at-the-primary](3043-collections-at-the-primary.md) | A collection takes 2 s at full size, and makes writes late if it is the primary's |
 | [3082-fleet-wide-events-on-four-cores](3082-fleet-wide-events-on-four-cores.md) | Hosts, logins, watches and an hour of churn with independent requests, on four cores |
+| [3101-batched-approle-logins](3101-batched-approle-logins.md) | Batches of checks and spends take logins from half of Vault's rate to 1.2 times |
+| [3102-mass-expiry-of-leases](3102-mass-expiry-of-leases.md) | PostgreSQL drops the users of a batch together, for a twentieth of the CPU time |

@@ -75,6 +75,7 @@ func (f *fixture) checkTransitDeletion(t *testing.T, operator agenttest.Caller) 
 	caller, _ := f.logInEngineCaller(t, operator, "transit-deleter", "org1/transit")
 	operator.Require(t, 200, "POST", path, "")
 	require.Contains(t, string(operator.Require(t, 400, "DELETE", path, "").Body), "deletion_allowed")
+	//nolint:misspell // OpenTofu's provider sends this name.
 	caller.Require(t, 200, "POST", path+"/config", `{"deletion_allowed":true,"min_encryption_versoin":0}`)
 	caller.Require(t, 403, "DELETE", path, "")
 	operator.Require(t, 400, "DELETE", path+"/config", "")
