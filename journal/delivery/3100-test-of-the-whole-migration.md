@@ -28,3 +28,9 @@ a more specific rule without `read`, the old `policy = "read"`, names that diffe
 Exactly the same of the 120 requests obtained a user. Only refusals differed: an absent role under an expanded wildcard gets 403 for Vault's 400, and a trailing slash 400 for 403 or 404.
 
 A `deny` on `sys/leases/renew` is reported as not migrated. By the code, its holder can then renew its own leases, up to the role's maximum.
+
+## 500 policies and 100,000 keys
+
+`BenchmarkMigration` ran once, on four cores that other tests shared. The translation took 9 s, and applying its 8,927 grants 3 s. The import was killed after 40 s, with its progress bar at 29,569 keys.
+Its repetition found 29,824 unchanged, and created the other 70,176 in 142 s. A third run changed nothing in 139 s.
+The verification of 1,004 identities took 79 s, and found none wider, none missing and 224 narrower. Only the last of those was read: the listing of a key that its policy denies.
