@@ -31,6 +31,7 @@ From the harness's tests to the end of the race detector's, 810 s, the machine w
 | The harness (340 s) beside the client's race tests | Also beside the agent's |
 | Peers (60 s) and databases (120 s) on all cores, and then the race tests (290 s) | Both on four cores of their own, beside the remaining race tests |
 
-Every overlapping test binary has its own cores, and only one of them uses the disk. I expect that to save 250 to 290 s, which is computed from one run's log and not measured.
+Every overlapping test binary has its own cores, and only one of them uses the disk. I expect that to save 220 to 290 s, which is computed from one run's log and not measured.
+On two cores the peers and the databases passed, in 7 minutes with their installation and compilation.
 
 **Rejected.** All race tests beside the harness would save no more, and would keep 20 cores busy beside the tests that assert which timer fires. The mutants beside the simulator would save little, because both use most cores.
