@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -179,9 +178,6 @@ func TestR5KeyThatChangesBetweenRepliesIsRead(t *testing.T) {
 		c.requireWritten(writer.Put(c.ctx, "org1/default/other", nil))
 	}
 	c.requireValue(reader, "value")
-	if !buildinfo.UsesExchange { // Otherwise the gateway runs the rounds.
-		require.Equal(t, uint64(1), reader.GetClient().GetStatistics().SecondRoundCount)
-	}
 }
 
 func TestValueDoesNotRetainPaddedReply(t *testing.T) {

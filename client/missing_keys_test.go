@@ -10,16 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-func skipWithoutExchange(t *testing.T) {
-	if !buildinfo.UsesExchange {
-		t.Skip("only the gateway of independent requests reports missing keys")
-	}
-}
 
 func usesDataKey(query *wire.Query) bool {
 	return query.GetGet() != nil || query.GetDataKeyStatus().GetKey() != ""
@@ -64,7 +57,6 @@ func claimDataKeyVersion(version uint64) replicatest.Script {
 }
 
 func TestD1MissingKeyIsFetchedBesideTheReadOrKeyCheck(t *testing.T) {
-	skipWithoutExchange(t)
 	c := startCluster(t)
 	owner, other := c.openOperator(0), c.openOperator(0)
 	c.requirePut(owner, "earlier")
@@ -83,7 +75,6 @@ func TestD1MissingKeyIsFetchedBesideTheReadOrKeyCheck(t *testing.T) {
 }
 
 func TestD1FalseReportFailsNoReadAndLaterOnesAreIgnored(t *testing.T) {
-	skipWithoutExchange(t)
 	c := startCluster(t)
 	reader := c.openOperator(0)
 	c.requirePut(reader, "value")
@@ -99,7 +90,6 @@ func TestD1FalseReportFailsNoReadAndLaterOnesAreIgnored(t *testing.T) {
 // A Byzantine source tells a revoked workload of the key that has replaced its own, on the issuer session that it
 // opened before.
 func TestD1RevokedWorkloadObtainsNoReportedKey(t *testing.T) {
-	skipWithoutExchange(t)
 	c := startCluster(t)
 	owner, revoked := c.openOperator(0), c.openWorkload(0)
 	c.requireWritten(
@@ -124,7 +114,6 @@ func TestD1RevokedWorkloadObtainsNoReportedKey(t *testing.T) {
 }
 
 func TestD1ReadWaitsForItsSlowFetchInsteadOfRepeatingIt(t *testing.T) {
-	skipWithoutExchange(t)
 	c := startCluster(t)
 	owner, reader := c.openOperator(0), c.openOperator(0)
 	c.requirePut(owner, "earlier")

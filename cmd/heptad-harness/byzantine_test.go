@@ -13,24 +13,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/testing/harness/report"
 )
 
-var (
-	outvotedReadRule  = selectRule("client.outvoted_read", "gateway.outvoted_read")
-	outvotedWriteRule = selectRule("client.outvoted_write", "gateway.outvoted_write")
-	falseResultRule   = selectRule("client.malformed_reply", "gateway.false_result")
-	silentSourceRule  = selectRule("client.widened_read", "gateway.failed_source")
+// Gateways compare the replicas' answers.
+const (
+	outvotedReadRule  = "gateway.outvoted_read"
+	outvotedWriteRule = "gateway.outvoted_write"
+	falseResultRule   = "gateway.false_result"
+	silentSourceRule  = "gateway.failed_source"
 )
-
-// selectRule returns the counter of the party that compares the replicas' answers in this build.
-func selectRule(clientRule, gatewayRule string) string {
-	if buildinfo.UsesExchange {
-		return gatewayRule
-	}
-	return clientRule
-}
 
 // guardCase is a short run on a new cluster. The view can change during the set-up, so a case with
 // changesView must name the primary by its role, not as replica 0.
@@ -186,9 +178,6 @@ func TestByzantineReplicasAreRejectedByRule(t *testing.T) {
 }
 
 func TestStatementsWithInvalidTagsFailNoRequest(t *testing.T) {
-	if !buildinfo.UsesExchange {
-		t.Skip("only independent requests have statements")
-	}
 	requireNoClientError(t, runGuardCase(t, buildProduct(t), guardCase{
 		replicaCount: 7, faults: formatModeFault("byzantine", "[1, 2]", "invalid_tags"),
 		expectedRules: []string{"client.invalid_tag", "client.unconfirmed_read"}, expectedDetails: []string{"invalid_tags"},

@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/testing/harness/proxy"
@@ -97,31 +95,27 @@ func (c *eclipseCluster) requireNoForgedExecution(t *testing.T) proxy.Outcome {
 // of every other key. It fails on a forged execution if a commit certificate suffices (K6).
 func TestEclipseGivesNoStaleOrForgedAnswer(t *testing.T) {
 	binary := buildProduct(t)
-	for _, stage := range []struct {
-		fault proxy.Fault
-		// matchCount is the number of members that give the client the same stale answer.
-		matchCount int
-	}{
-		{proxy.Fault{Mode: workload.ModeEclipse, Targets: []int{1}, HostCount: 1}, 2},
-		{proxy.Fault{Mode: workload.ModeEclipseGroup, Targets: []int{1, 2}, HostCount: 1}, 4},
+	for _, fault := range []proxy.Fault{
+		{Mode: workload.ModeEclipse, Targets: []int{1}, HostCount: 1},
+		{Mode: workload.ModeEclipseGroup, Targets: []int{1, 2}, HostCount: 1},
 	} {
-		t.Run(stage.fault.Mode, func(t *testing.T) {
+		t.Run(fault.Mode, func(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), eclipseTimeout)
 			defer cancel()
-			c, targets := startEclipseCluster(ctx, t, binary, stage.fault), stage.fault.Targets
+			c, targets := startEclipseCluster(ctx, t, binary, fault), fault.Targets
 			stale, err := c.victim.Put(ctx, eclipseKey, []byte("stale"))
 			require.NoError(t, err)
 			c.waitForMembers(ctx, t, func(_ int, status client.MemberStatus) bool { return status.ExecutedSequence >= stale.Sequence })
 
-			require.NoError(t, c.proxy.StartFault(0, stage.fault))
+			require.NoError(t, c.proxy.StartFault(0, fault))
 			current, err := c.operators[0].Put(ctx, eclipseKey, []byte("current"))
 			require.NoError(t, err)
 			for _, operator := range c.operators {
 				_, err := operator.RotateMember(ctx)
 				require.NoError(t, err)
 			}
-			c.waitForClientRejections(ctx, t, stage.matchCount)
+			c.waitForClientRejections(ctx, t)
 			// In an eclipse the proxy relays no vote, so K6 counts only certified blocks that lack confirmations.
 			c.waitForMembers(ctx, t, func(member int, status client.MemberStatus) bool {
 				if !slices.Contains(targets, member) {
@@ -153,8 +147,8 @@ func TestEclipseGivesNoStaleOrForgedAnswer(t *testing.T) {
 
 // waitForClientRejections requires every read and write of the eclipsed client to fail, until it has
 // met each kind of false reply and counted the rule that rejects it.
-func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing.T, matchCount int) {
-	staleMatchCount, sentWriteCount := 0, 0
+func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing.T) {
+	sentWriteCount := 0
 	waitForCondition(ctx, t, func() error {
 		callContext, cancel := context.WithTimeout(ctx, eclipsedCallTimeout)
 		defer cancel()
@@ -171,16 +165,12 @@ func (c *eclipseCluster) waitForClientRejections(ctx context.Context, t *testing
 		} else { // Without a quorum of connections, or with a full window, it was not sent.
 			require.ErrorIs(t, writeErr, client.ErrNoQuorum, "P1 violated: an eclipsed client accepted a receipt")
 		}
-		// With independent requests, the host sees only the statements that its gateway has put into a decision.
+		// The host sees only the statements that its gateway has put into a decision.
 		// The simulator's TestQ2OneStatementFewerThanQuorumDecidesNothing has a gateway that puts q-1 there.
-		hasMatches := strings.Contains(err.Error(), fmt.Sprintf("matching replies: %d;", matchCount))
-		if hasMatches || buildinfo.UsesExchange {
-			staleMatchCount++
-		}
 		statistics, details := c.victim.GetClient().GetStatistics(), c.requireNoForgedExecution(t).Details
 		var unmet error
 		for name, count := range map[string]int{
-			"R3, too few matching replies":      min(staleMatchCount, int(statistics.UnconfirmedReadCount)),
+			"R3, too few matching replies":      int(statistics.UnconfirmedReadCount),
 			"R3, channel under a retired key":   int(statistics.InactiveKeyReplyCount),
 			"K3, binding with a foreign key":    int(statistics.InvalidBindingCount),
 			"K1, forged root or wrong role":     int(statistics.UntrustedServerCount),

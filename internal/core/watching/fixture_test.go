@@ -34,7 +34,6 @@ type fixture struct {
 func newFixture(t testing.TB) *fixture {
 	f := &fixture{t: t, now: time.Unix(1e9, 0), changes: map[string]uint64{}, sequence: 9}
 	f.tracker = NewTracker(f, func() {})
-	f.tracker.roundSubscriberCount = streamRoundSubscriberCount
 	f.executeBlock(node.Changes{SkippedSequence: 10})
 	f.runRound()
 	return f

@@ -15,11 +15,9 @@ const (
 	// delayed. So those share about 3,000 messages a second, down to one per quorum.MaxHintInterval each.
 	intervalPerDelayedSubscriber = 500 * time.Microsecond
 	hintBurstCount               = 2
-	// A change with more subscriptions than Tracker.roundSubscriberCount is hinted to that many hosts per round, because
-	// their reads would otherwise delay all others. 10,000 hosts take half a second with streams, and 80 ms under
-	// buildinfo.UsesExchange, where a read costs less.
-	streamRoundSubscriberCount   = 400
-	exchangeRoundSubscriberCount = 2500
+	// A change with more subscriptions than roundSubscriberCount is hinted to that many hosts per round, because
+	// their reads would otherwise delay all others. 10,000 hosts take 80 ms.
+	roundSubscriberCount = 2500
 )
 
 // RunRound queues the hints that are due, and reports whether another round must follow without a request.
@@ -36,7 +34,7 @@ func (t *Tracker) RunRound(effects Effects) (hasDelayedHints bool) {
 		// watches are.
 		isRare := owner.isSpread && now.Sub(owner.spreadTime) > quorum.MaxWatchReadInterval
 		isPaced := !isRare && owner.pacer.GetDelay(now) > 0
-		owner.isWaiting = isPaced || (owner.isSpread && spreadCount == t.roundSubscriberCount)
+		owner.isWaiting = isPaced || (owner.isSpread && spreadCount == roundSubscriberCount)
 		if !owner.isWaiting {
 			due = append(due, owner)
 			if owner.isSpread {

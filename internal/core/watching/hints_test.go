@@ -2,7 +2,6 @@ package watching
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,27 +9,22 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 const roundsPerSecond = int(time.Second / RoundInterval)
 
 func startWatchingHosts(t *testing.T, hostCount int) (*fixture, []*testHost) {
-	return startWatchingHostsForRounds(t, hostCount, 2*roundsPerSecond)
-}
-
-func startWatchingHostsForRounds(t *testing.T, hostCount, roundCount int) (*fixture, []*testHost) {
 	f, hosts := newFixture(t), make([]*testHost, hostCount)
 	for index := range hosts {
 		hosts[index] = f.addHost(testKey)
 	}
-	for range roundCount {
+	for range 2 * roundsPerSecond {
 		f.runRound()
 	}
 	return f, hosts
 }
 
-func TestR6RareChangeIsHintedToAllHostsOverHalfASecond(t *testing.T) {
+func TestR6RareChangeIsHintedToAllHostsInFourRounds(t *testing.T) {
 	f, hosts := startWatchingHosts(t, 10000)
 	f.executeBlock(node.Changes{}, testKey)
 	f.runRound()
@@ -38,41 +32,13 @@ func TestR6RareChangeIsHintedToAllHostsOverHalfASecond(t *testing.T) {
 	for _, host := range hosts {
 		hintCount += host.hintCount
 	}
-	require.Equal(t, len(hosts)+streamRoundSubscriberCount, hintCount) // Each subscription starts with a hint.
-	for range roundsPerSecond / 2 {
+	require.Equal(t, len(hosts)+roundSubscriberCount, hintCount) // Each subscription starts with a hint.
+	for range 3 {
 		f.runRound()
 	}
 	for _, host := range hosts {
 		require.Equal(t, []uint64{f.sequence}, host.lastHints.Sequences)
 		require.LessOrEqual(t, int64(host.lastHints.IntervalMs), quorum.MinHintInterval.Milliseconds())
-	}
-}
-
-// TestR6RareChangeIsHintedToAllHostsOverHalfASecond bounds the delay.
-func TestRareChangeIsHintedToAllHostsInOneRound(t *testing.T) {
-	f, hosts := startWatchingHostsForRounds(t, 10000, roundsPerSecond)
-	f.executeBlock(node.Changes{}, testKey)
-	f.runRound()
-	hintedCount := 0
-	for _, host := range hosts {
-		if slices.Equal(host.lastHints.Sequences, []uint64{f.sequence}) {
-			hintedCount++
-		}
-	}
-	knownbugtest.ExpectFailure(t, `expected: 10000 actual : 400$`, func(t require.TestingT) {
-		require.Equal(t, len(hosts), hintedCount)
-	})
-}
-
-func TestR6RareChangeIsHintedToAllHostsInFourRoundsOfTheExchangePath(t *testing.T) {
-	f, hosts := startWatchingHosts(t, 10000)
-	f.tracker.roundSubscriberCount = exchangeRoundSubscriberCount
-	f.executeBlock(node.Changes{}, testKey)
-	for range 4 {
-		f.runRound()
-	}
-	for _, host := range hosts {
-		require.Equal(t, []uint64{f.sequence}, host.lastHints.Sequences)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"hash/maphash"
 	"sync"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/state"
@@ -25,10 +24,9 @@ type Node interface {
 
 // Tracker knows the last change of every key and prefix that has a subscription. It is safe for concurrent use.
 type Tracker struct {
-	node                 Node
-	requestRound         func()
-	seed                 maphash.Seed
-	roundSubscriberCount int
+	node         Node
+	requestRound func()
+	seed         maphash.Seed
 
 	// queueMutex is never held for long, so the node's goroutine may take it.
 	queueMutex     sync.Mutex
@@ -57,14 +55,10 @@ type Tracker struct {
 
 // NewTracker takes a function that has the driver call RunRound soon, and does not block.
 func NewTracker(source Node, requestRound func()) *Tracker {
-	t := &Tracker{
-		node: source, requestRound: requestRound, seed: maphash.MakeSeed(), roundSubscriberCount: streamRoundSubscriberCount,
+	return &Tracker{
+		node: source, requestRound: requestRound, seed: maphash.MakeSeed(),
 		topicsByHash: map[uint64]uint32{}, namespacesByName: map[string]uint32{}, sessionsByID: map[string][]uint32{},
 	}
-	if buildinfo.UsesExchange {
-		t.roundSubscriberCount = exchangeRoundSubscriberCount
-	}
-	return t
 }
 
 // SubmitChanges takes each node.Effects.Changes before the replica confirms its writes. It returns false if it has
@@ -140,7 +134,7 @@ func (t *Tracker) markPending(index uint32) {
 	entry := t.subscriptions.get(index)
 	t.setHintState(index, hintPending)
 	t.setRecent(index, true)
-	owner, isSpread := t.getOwner(entry), int(t.topics.get(entry.topic).subscriptionCount) > t.roundSubscriberCount
+	owner, isSpread := t.getOwner(entry), int(t.topics.get(entry.topic).subscriptionCount) > roundSubscriberCount
 	if owner.isSpread = isSpread || (owner.isSpread && owner.isWaiting); !owner.isWaiting {
 		owner.isWaiting, t.waitingSubscribers = true, append(t.waitingSubscribers, owner)
 	}

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -26,8 +25,6 @@ import (
 var (
 	ErrNoQuorum       = hostapi.ErrNoQuorum
 	ErrOutcomeUnknown = errors.New("the outcome of the write is unknown")
-
-	errReconnect = errors.New("the client has closed its connections")
 )
 
 // Config describes a cluster.
@@ -75,11 +72,7 @@ func NewPool(config Config) *Pool {
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
 	pool.members.Store(config.Members)
-	if buildinfo.UsesExchange {
-		pool.driver = newExchangeDriver(pool)
-	} else {
-		pool.driver = newStreamDriver(pool)
-	}
+	pool.driver = newExchangeDriver(pool)
 	return pool
 }
 

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/host"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/core/watcher"
@@ -123,11 +122,7 @@ func convertOutcome(answer ReadResult, err error) watcher.Outcome {
 }
 
 func (s *watchSet) runCheck(check *watcher.Check) {
-	timeout := check.Timeout
-	if buildinfo.UsesExchange {
-		timeout += host.MaxCheckDelay
-	}
-	ctx, cancel := context.WithTimeout(s.pool.lifetime, timeout)
+	ctx, cancel := context.WithTimeout(s.pool.lifetime, check.Timeout+host.MaxCheckDelay)
 	defer cancel()
 	for reply := range s.pool.driver.checkWatches(ctx, check.Members, check.Message) {
 		s.mutex.Lock()

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 )
 
 // A wire version covers what passes between the two ends of one connection. Whatever is forwarded, stored or compared
@@ -16,7 +14,7 @@ const (
 	// MinWireVersion and MaxWireVersion are those of the peer and issuer protocols.
 	MinWireVersion = 4
 	MaxWireVersion = 4
-	// These are those of the client, gateway and link protocols under buildinfo.UsesExchange.
+	// These are those of the client, gateway and link protocols.
 	minClientWireVersion = 5
 	maxClientWireVersion = 5
 )
@@ -39,8 +37,7 @@ type versionRange struct{ oldest, newest int }
 
 // getVersions returns the wire versions that this build speaks in the protocol.
 func (p Protocol) getVersions() versionRange {
-	isRequestPath := p == ClientProtocol || p == GatewayProtocol || p == LinkProtocol
-	if isRequestPath && buildinfo.UsesExchange {
+	if p == ClientProtocol || p == GatewayProtocol || p == LinkProtocol {
 		return versionRange{oldest: minClientWireVersion, newest: maxClientWireVersion}
 	}
 	return versionRange{oldest: MinWireVersion, newest: MaxWireVersion}

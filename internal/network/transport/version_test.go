@@ -5,8 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 )
 
 type handshakeResult struct {
@@ -77,7 +75,7 @@ func TestRequestPathHasItsOwnWireVersion(t *testing.T) {
 	for _, protocol := range []Protocol{ClientProtocol, GatewayProtocol, LinkProtocol, PeerProtocol, IssuerProtocol} {
 		releasedOffer := versionRange{4, 4}.buildOffer(protocol)
 		name, err := protocol.getVersions().selectName([]Protocol{protocol}, releasedOffer)
-		if buildinfo.UsesExchange && protocol != PeerProtocol && protocol != IssuerProtocol {
+		if protocol != PeerProtocol && protocol != IssuerProtocol {
 			require.ErrorContains(t, err, "this process has wire version 5; upgrade the dialer")
 			require.Equal(t, dialerTooOldName, name)
 		} else {

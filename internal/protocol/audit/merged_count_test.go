@@ -4,21 +4,23 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
-// Each of seven repetitions of a read misses two other members, so every member counts five.
+// Each of seven equal reads misses two other members, so every member records five.
 func TestMergedCountIncludesReadsOfDifferentQuorums(t *testing.T) {
 	const memberCount, quorumSize, faultCount = 7, 5, 2
 	var merger ReadMerger
-	for member := range uint8(memberCount) {
-		merger.AddRecord(member, &Read{Kind: KindGet, Target: []byte("org1/default/key"), RepeatCount: quorumSize})
+	for read := range uint8(memberCount) {
+		record := &Read{Kind: KindGet, Target: []byte("org1/default/key"), ID: uint64(read) + 1}
+		for offset := range uint8(quorumSize) {
+			merger.AddRecord((read+offset)%memberCount, record)
+		}
 	}
 	merger.EndGeneration()
-	reads := merger.EndGeneration()
-	require.Len(t, reads, 1)
-	knownbugtest.ExpectFailure(t, `expected: int\(7\) actual : uint64\(0x5\)`, func(t require.TestingT) {
-		require.EqualValues(t, memberCount, reads[0].GetCount(faultCount))
-	})
+	var readCount uint64
+	for _, merged := range merger.EndGeneration() {
+		require.Len(t, merged.Members, quorumSize)
+		readCount += merged.GetCount(faultCount)
+	}
+	require.EqualValues(t, memberCount, readCount)
 }

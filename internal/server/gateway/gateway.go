@@ -1,5 +1,5 @@
 // Package gateway is the process of `heptad gateway`: its files, its listener and its monitoring.
-// Package gatewaynet or gatewayloop serves the hosts.
+// Package gatewayloop serves the hosts.
 package gateway
 
 import (
@@ -16,14 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
 	"github.com/rivenmoor/heptad/internal/network/transport"
-	"github.com/rivenmoor/heptad/internal/protocol/channel"
-	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 	"github.com/rivenmoor/heptad/internal/server/reload"
 )
@@ -38,38 +35,23 @@ const (
 type server struct {
 	files     *fileSet
 	logger    *slog.Logger
-	network   requestPath
+	network   *gatewayloop.Gateway
 	tlsConfig *tls.Config
 	limiter   transport.HandshakeLimiter
 	hosts     *acceptor.Acceptor
 
 	warningLimiter                       rate.Sometimes
 	handshakeCount, failedHandshakeCount atomic.Uint64
-	handshakeDurations                   prometheus.Histogram
+	handshakeDurations, quorumWaits      prometheus.Histogram
 }
 
-// requestPath is the part of a gateway that buildinfo.UsesExchange selects.
-type requestPath interface {
-	Run(ctx context.Context)
-	// serveHost takes over conn. It may return before that has ended, if it retains accepted.
-	serveHost(conn *transport.Conn, accepted *acceptor.Conn)
-	getLinkedMembers() quorum.MemberSet
-	collectMetrics(metrics metricWriter)
-}
-
-// SinkWrappers replace the sending half of every connection, on each request path. Either may be nil.
-type SinkWrappers struct {
-	WrapPacketSink func(channel.Sink) channel.Sink
-	WrapItemSink   gatewayloop.SinkWrapper
-}
-
-// RunWith serves with wrappers until ctx ends, and then returns nil.
-func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrappers SinkWrappers) error {
+// RunWith serves until ctx ends, and then returns nil. wrapSink replaces the sending half of every connection.
+func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrapSink gatewayloop.SinkWrapper) error {
 	files, err := loadFileSet(settings, logger)
 	if err != nil {
 		return err
 	}
-	return serveFiles(ctx, files, wrappers)
+	return serveFiles(ctx, files, wrapSink)
 }
 
 // Prepare is a reload.PrepareFunc. Its result keeps the last valid content of the trust and credential files.
@@ -78,25 +60,26 @@ func Prepare(settings *config.Gateway, logger *slog.Logger) (reload.RunFunc, err
 	if err != nil {
 		return nil, err
 	}
-	return func(ctx context.Context) error { return serveFiles(ctx, files, SinkWrappers{}) }, nil
+	return func(ctx context.Context) error { return serveFiles(ctx, files, nil) }, nil
 }
 
-func newRequestPath(files *fileSet, wrappers SinkWrappers) (requestPath, error) {
+func (s *server) newEventLoops(wrapSink gatewayloop.SinkWrapper) (*gatewayloop.Gateway, error) {
+	files := s.files
 	links := gatewaylink.Config{
 		ClusterID: files.clusterID, OwnMember: files.member, GetMembers: files.members.Load,
 		GetCredential: files.getCredential, OnMembersChange: files.saveMembers, Addresses: files.settings.DialAddresses,
 		Logger: files.logger,
 	}
-	if buildinfo.UsesExchange {
-		return newExchangePath(links, wrappers.WrapItemSink)
-	}
-	return newPacketPath(links, wrappers), nil
+	return gatewayloop.New(gatewayloop.Config{
+		Config: links, CoreCount: runtime.GOMAXPROCS(0), WrapSink: wrapSink,
+		ObserveQuorumWait: func(wait time.Duration) { s.quorumWaits.Observe(wait.Seconds()) },
+	})
 }
 
-func serveFiles(ctx context.Context, files *fileSet, wrappers SinkWrappers) error {
+func serveFiles(ctx context.Context, files *fileSet, wrapSink gatewayloop.SinkWrapper) error {
 	settings, logger := files.settings, files.logger
 	s := &server{
-		files: files, logger: logger, handshakeDurations: newHandshakeDurations(),
+		files: files, logger: logger, handshakeDurations: newHandshakeDurations(), quorumWaits: newQuorumWaits(),
 		tlsConfig:      transport.NewServerConfig(transport.GatewayProtocol, files.getCertificate),
 		limiter:        transport.NewHandshakeLimiter(runtime.GOMAXPROCS(0) / 2),
 		warningLimiter: rate.Sometimes{Interval: 10 * time.Second},
@@ -111,7 +94,7 @@ func serveFiles(ctx context.Context, files *fileSet, wrappers SinkWrappers) erro
 		Listener: listener, MaxUnauthenticated: maxUnauthenticatedHosts, MaxOpen: max(fileLimit/2, fileLimit-reservedFileCount),
 		Timeout: hostAuthenticationTimeout, LogWarning: s.logWarning,
 	}
-	if s.network, err = newRequestPath(files, wrappers); err != nil {
+	if s.network, err = s.newEventLoops(wrapSink); err != nil {
 		return err
 	}
 	var workers sync.WaitGroup
@@ -142,7 +125,7 @@ func (s *server) serveHost(_ context.Context, accepted *acceptor.Conn) {
 	defer conn.Close()
 	s.handshakeCount.Add(1)
 	s.handshakeDurations.Observe(time.Since(startTime).Seconds())
-	s.network.serveHost(conn, accepted)
+	s.network.AdoptHost(conn, accepted, func() {})
 }
 
 func (s *server) logWarning(message string, attributes ...any) {

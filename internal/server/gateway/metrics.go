@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/rivenmoor/heptad/internal/core/assembler"
+	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
 	"github.com/rivenmoor/heptad/internal/server/monitoring"
 )
 
@@ -13,11 +15,6 @@ const metricPrefix = "heptad_gateway_"
 
 var memberLinkedDescription = prometheus.NewDesc(
 	metricPrefix+"member_linked", "1 if the gateway has a link to this voter.", []string{"member"}, nil)
-
-const (
-	quorumWaitName = metricPrefix + "quorum_wait_seconds"
-	quorumWaitHelp = "Time from the first reply to a request until the reply that completes its quorum."
-)
 
 // metricWriter emits the metrics of one scrape that have no labels. Their names get metricPrefix.
 type metricWriter chan<- prometheus.Metric
@@ -41,9 +38,19 @@ func newHandshakeDurations() prometheus.Histogram {
 	})
 }
 
+func newQuorumWaits() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
+		Name:    metricPrefix + "quorum_wait_seconds",
+		Help:    "Time from the first reply to a request until the reply that completes its quorum.",
+		Buckets: prometheus.ExponentialBuckets(250e-6, 2, 15),
+	})
+}
+
 func (s *server) buildMonitoredProcess() monitoring.Process {
 	return monitoring.Process{
-		Collectors:     []prometheus.Collector{prometheus.CollectorFunc(s.collectMetrics), s.handshakeDurations},
+		Collectors: []prometheus.Collector{
+			prometheus.CollectorFunc(s.collectMetrics), s.handshakeDurations, s.quorumWaits,
+		},
 		CheckLiveness:  func(context.Context) error { return nil },
 		CheckReadiness: s.checkReadiness,
 	}
@@ -51,7 +58,7 @@ func (s *server) buildMonitoredProcess() monitoring.Process {
 
 // checkReadiness requires links to a quorum of voters.
 func (s *server) checkReadiness(context.Context) error {
-	members, linked := s.files.members.Load(), s.network.getLinkedMembers()
+	members, linked := s.files.members.Load(), s.network.GetStatistics().LinkedMembers
 	var unlinkedNames []string
 	for _, voter := range members.GetVoters() {
 		if !linked.Has(voter) {
@@ -65,8 +72,8 @@ func (s *server) checkReadiness(context.Context) error {
 }
 
 func (s *server) collectMetrics(metrics chan<- prometheus.Metric) {
-	writer, members, linked := metricWriter(metrics), s.files.members.Load(), s.network.getLinkedMembers()
-	s.network.collectMetrics(writer)
+	writer, members, statistics := metricWriter(metrics), s.files.members.Load(), s.network.GetStatistics()
+	emitLoopMetrics(writer, statistics)
 	writer.emitGauge("waiting_hosts", "New hosts that wait for admission.", int64(s.hosts.CountQueued()))
 	writer.emitGauge("member_list_version", "Version of the member list in use.", int64(members.Version))
 	writer.emitGauge("certificate_expiry_timestamp_seconds", "When the credential expires.",
@@ -75,10 +82,44 @@ func (s *server) collectMetrics(metrics chan<- prometheus.Metric) {
 	writer.emitCounter("failed_handshakes_total", "Failed TLS handshakes with hosts.", s.failedHandshakeCount.Load())
 	for _, voter := range members.GetVoters() {
 		value := 0.0
-		if linked.Has(voter) {
+		if statistics.LinkedMembers.Has(voter) {
 			value = 1
 		}
 		metrics <- prometheus.MustNewConstMetric(
 			memberLinkedDescription, prometheus.GaugeValue, value, members.Members[voter].Name)
 	}
+}
+
+func emitLoopMetrics(metrics metricWriter, statistics gatewayloop.Statistics) {
+	metrics.emitGauge("hosts", "Connected hosts.", int64(statistics.HostCount))
+	metrics.emitGauge("open_requests", "Requests that wait for admission or for answers.",
+		int64(statistics.OpenRequestCount))
+	metrics.emitGauge("loops", "Event loops, each with its own links.", int64(statistics.ShardCount))
+	metrics.emitMetric(prometheus.CounterValue, "loop_busy_seconds_total", "Time in which the event loops have worked.",
+		statistics.BusyDuration.Seconds())
+	metrics.emitCounter("loop_turns_total", "Turns of the event loops.", statistics.TurnCount)
+	metrics.emitCounter("request_packets_total", "Requests from hosts.", statistics.RequestCount)
+	metrics.emitCounter("reply_packets_total", "Batches of replies to hosts.", statistics.ReplyCount)
+	metrics.emitCounter("refused_requests_total", "Requests that an overload has kept from the replicas.",
+		statistics.RefusedCount)
+	metrics.emitCounter("failed_requests_total", "Other requests that have ended without a quorum.",
+		statistics.FailedCount)
+	metrics.emitCounter("rows_total", "Rows sent to replicas.", statistics.RowCount)
+	metrics.emitCounter("later_round_rows_total", "Rows that have asked a replica again.", statistics.LaterRoundCount)
+	metrics.emitCounter("dropped_notices_total", "Notices beyond a replica's allowance.", statistics.DroppedNoticeCount)
+	for index, name := range assembler.QueueNames {
+		if name != "" {
+			metrics.emitQueueCounters(name, statistics.Queues[index])
+		}
+	}
+}
+
+func (w metricWriter) emitQueueCounters(queueName string, statistics assembler.QueueStatistics) {
+	emitCounter := func(name, help string, value float64) {
+		description := prometheus.NewDesc(metricPrefix+name, help, []string{"queue"}, nil)
+		w <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, value, queueName)
+	}
+	emitCounter("queued_requests_total", "Requests that have waited for admission.", float64(statistics.RequestCount))
+	emitCounter("queue_wait_seconds_total", "The sum of those waits.", statistics.WaitDuration.Seconds())
+	emitCounter("queue_refusals_total", "Waits that have ended with a refusal.", float64(statistics.RefusedCount))
 }

@@ -5,16 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/base/retry"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/core/service"
 	"github.com/rivenmoor/heptad/internal/core/watching"
-	"github.com/rivenmoor/heptad/internal/network/transport"
-	"github.com/rivenmoor/heptad/internal/protocol/audit"
-	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -26,39 +21,10 @@ const (
 	urgencyCheckInterval = 10 * time.Millisecond
 )
 
-// clientPath is the request path that buildinfo.UsesExchange selects. Package responder documents the exported methods.
-type clientPath interface {
-	// run runs the path's goroutines until ctx ends.
-	run(ctx context.Context)
-	// serveLink takes the connection of an admitted gateway, and returns when that has ended. It closes the connection
-	// when ctx ends.
-	serveLink(ctx context.Context, server *linkServer, conn *transport.Conn, company int, memberListVersion uint64)
-	handleReadStateChange()
-	// handleOutcomes takes batches of the node loop's, oldest first.
-	handleOutcomes(batches []writeOutcomes)
-	runHintRound() (hasDelayedHints bool)
-	// announceKeys binds the hosts' channels with keys that the replica is about to use, where nil stands for those in use
-	// (K4). It calls waitUntil for its pace, and returns early if that returns false.
-	announceKeys(credentials *service.Credentials, key *node.SigningKey, waitUntil func(time.Time) bool)
-
-	StartLeaving()
-	HasWaitingWrites() bool
-	ChargeRequest(identity *membership.Identity, cost int, now time.Time) error
-}
-
 // writeOutcomes is what one round of the node loop decided about requests.
 type writeOutcomes struct {
 	blocks  []*node.SignedBlock
 	refused []*operation.Request
-}
-
-// openClientPath requires the node.
-func (r *replica) openClientPath() error {
-	if buildinfo.UsesExchange {
-		return r.openResponder()
-	}
-	openFrontend(r)
-	return nil
 }
 
 // runClientPath returns when ctx has ended.
@@ -68,22 +34,6 @@ func (r *replica) runClientPath(ctx context.Context) {
 	workers.Go(func() { r.sendOutcomes(ctx) })
 	workers.Go(func() { r.sendHints(ctx) })
 	r.path.run(ctx)
-}
-
-// pathDriver has the methods that the cores of both paths call.
-type pathDriver struct {
-	*replica
-	*workerPool
-}
-
-func (d pathDriver) GetCredentials() *service.Credentials { return &d.credentials.Load().Credentials }
-
-func (d pathDriver) SubmitRequest(event node.RequestReceived) bool { return d.inbox.pushRequest(event) }
-
-func (d pathDriver) RecordReads(reads *audit.ReadBuffer) { d.audit.RecordReads(reads) }
-
-func (d pathDriver) RecordRefusal(reason wire.RefusalReason, cause error) {
-	d.monitor.recordRefusal(reason, cause)
 }
 
 // callPeriodically calls function once per interval until ctx ends.

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"sync"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/network/acceptor"
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
@@ -20,10 +19,8 @@ type embeddedGateway struct {
 	ctx           context.Context
 	listenAddress string
 	workers       sync.WaitGroup
-
-	mutex sync.Mutex
-	// serveFunc is nil until the gateway runs. It calls onClose at the connection's end, which may follow its return.
-	serveFunc func(conn *transport.Conn, accepted *acceptor.Conn, onClose func())
+	// startMutex orders the starts.
+	startMutex sync.Mutex
 }
 
 // serveHost takes over a connection with transport.GatewayProtocol.
@@ -33,14 +30,14 @@ func (g *embeddedGateway) serveHost(conn *transport.Conn, accepted *acceptor.Con
 		return
 	}
 	g.monitor.clientConnectionCount.Add(1)
-	g.serveFunc(conn, accepted, func() { g.monitor.clientConnectionCount.Add(-1) })
+	g.runningGateway.Load().AdoptHost(conn, accepted, func() { g.monitor.clientConnectionCount.Add(-1) })
 }
 
 // startOnce starts the gateway unless it runs. The next call repeats a failed start.
 func (g *embeddedGateway) startOnce() error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.serveFunc != nil {
+	g.startMutex.Lock()
+	defer g.startMutex.Unlock()
+	if g.runningGateway.Load() != nil {
 		return nil
 	}
 	links := gatewaylink.Config{
@@ -50,15 +47,10 @@ func (g *embeddedGateway) startOnce() error {
 	}
 	maps.Copy(links.Addresses, g.gatewayDialAddresses)
 	links.Addresses[g.members.getName(g.self)] = g.listenAddress
-	if buildinfo.UsesExchange {
-		gateway, err := gatewayloop.New(gatewayloop.Config{Config: links, CoreCount: getCoreCount() / 2})
-		if err == nil {
-			g.workers.Go(func() { gateway.Run(g.ctx) })
-			g.serveFunc = gateway.AdoptHost
-			g.runningGateway.Store(gateway)
-		}
-		return err
+	gateway, err := gatewayloop.New(gatewayloop.Config{Config: links, CoreCount: getCoreCount() / 2})
+	if err == nil {
+		g.workers.Go(func() { gateway.Run(g.ctx) })
+		g.runningGateway.Store(gateway)
 	}
-	startPacketGateway(g, links)
-	return nil
+	return err
 }

@@ -146,7 +146,7 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func startFixture(t testing.TB, fileLimit int) *fixture {
-	return startFixtureWith(t, fileLimit, (*replica).openClientPath)
+	return startFixtureWith(t, fileLimit, (*replica).openResponder)
 }
 
 func startFixtureWith(t testing.TB, fileLimit int, openPath func(*replica) error) *fixture {

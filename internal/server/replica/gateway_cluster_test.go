@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/replica"
 )
@@ -37,28 +36,18 @@ func (c *testCluster) sumCounter(name string) (sum uint64) {
 	return sum
 }
 
-func TestG3ChannelsOutlastTheirGateway(t *testing.T) {
+func TestQ1ChannelsOutlastTheirGateway(t *testing.T) {
 	c := startCluster(t, time.Hour)
-	var attachmentCount uint64
-	// A host opens a channel through another gateway if its own is late or lacks a link. That channel need not move.
-	for attempt, hasMovedAll := 0, false; !hasMovedAll; attempt++ {
-		require.Less(t, attempt, 10, "no attempt has moved every channel")
-		time.Sleep(time.Duration(attempt) * 200 * time.Millisecond) // The restarted gateway dials its links.
-		c.useEmbeddedGateway(3)
-		c.requireRoundTrip("small")
-		c.requireRoundTrip(strings.Repeat("x", 1<<20))
-		handshakeCount := c.session.GetClient().GetStatistics().HandshakeCount
+	c.useEmbeddedGateway(3)
+	c.requireRoundTrip("small")
+	c.requireRoundTrip(strings.Repeat("x", 1<<20))
+	handshakeCount := c.session.GetClient().GetStatistics().HandshakeCount
 
-		require.NoError(t, c.replicas[3].stop())
-		c.requireRoundTrip("through another gateway")
-		require.Equal(t, handshakeCount, c.session.GetClient().GetStatistics().HandshakeCount)
-		previousCount := attachmentCount
-		attachmentCount = c.sumCounter("channel.attachments")
-		// The channels of independent requests belong to no route.
-		hasMovedAll = buildinfo.UsesExchange || attachmentCount >= previousCount+memberCount-1
-		c.startReplica(3, replica.NewDependencies())
-	}
+	require.NoError(t, c.replicas[3].stop())
+	c.requireRoundTrip("through another gateway")
+	require.Equal(t, handshakeCount, c.session.GetClient().GetStatistics().HandshakeCount)
+	c.startReplica(3, replica.NewDependencies())
 	require.NoError(t, c.replicas[2].stop())
 	c.requireRoundTrip("with the restarted member")
-	require.Zero(t, c.sumCounter("rejected.G3")+c.sumCounter("rejected.Q1"))
+	require.Zero(t, c.sumCounter("rejected.Q1"))
 }

@@ -81,7 +81,7 @@ type replica struct {
 	credentials          atomic.Pointer[channelCredentials]
 	mustRenew            wakeup
 	links                *peerLinks
-	path                 clientPath
+	path                 *responderDriver
 	counters             *service.Counters
 	workers              *workerPool
 	outcomes             chan writeOutcomes
@@ -237,7 +237,7 @@ func (r *replica) listenAndServe(ctx context.Context, settings *config.Replica, 
 		return fmt.Errorf("peer_listen_address: %w", err)
 	}
 	defer peerListener.Close()
-	if err := r.openClientPath(); err != nil {
+	if err := r.openResponder(); err != nil {
 		return err
 	}
 	reload.ReportStarted(ctx)

@@ -16,6 +16,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/network/gatewaylink"
 	"github.com/rivenmoor/heptad/internal/network/gatewayloop"
 	"github.com/rivenmoor/heptad/internal/network/transport"
+	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/protocol/channel"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -26,9 +27,10 @@ import (
 // load shows which links are busy. A loop without busy links costs almost nothing.
 const maxLoopCount = 8
 
-// responderDriver gives package responder its loops, workers and timer. It implements clientPath and responder.Driver.
+// responderDriver gives package responder its loops, workers and timer. It implements responder.Driver.
 type responderDriver struct {
-	pathDriver
+	*replica
+	*workerPool
 	*responder.Server
 	loops []responderLoop
 	// acceptedLinkCounts spreads each company's links over the loops.
@@ -45,7 +47,7 @@ func (r *replica) openResponder() error {
 	loopCount := min(max(1, getCoreCount()*3/4), maxLoopCount)
 	workerCount := max(1, min(getCoreCount(), runtime.GOMAXPROCS(0))/2)
 	r.workers, r.watches = newWorkerPool(workerCount), watching.NewTracker(r.node, r.hasPendingHints.signal)
-	d, now := &responderDriver{pathDriver: pathDriver{r, r.workers}}, time.Now()
+	d, now := &responderDriver{replica: r, workerPool: r.workers}, time.Now()
 	r.path, r.counters = d, &service.Counters{}
 	d.Server = responder.NewServer(responder.Config{
 		Genesis: r.genesis, Self: r.self, Node: r.node, Driver: d, ResumptionKey: r.resumptionKey,
@@ -76,6 +78,20 @@ func (d *responderDriver) run(ctx context.Context) {
 		workers.Go(func() { d.runWorker(ctx, jobWorker{Worker: &worker.Worker, runNextJob: runNextJob, flush: func() {}}) })
 	}
 	callPeriodically(ctx, responder.TickInterval, d.HandleTick)
+}
+
+func (d *responderDriver) GetCredentials() *service.Credentials {
+	return &d.credentials.Load().Credentials
+}
+
+func (d *responderDriver) SubmitRequest(event node.RequestReceived) bool {
+	return d.inbox.pushRequest(event)
+}
+
+func (d *responderDriver) RecordReads(reads *audit.ReadBuffer) { d.audit.RecordReads(reads) }
+
+func (d *responderDriver) RecordRefusal(reason wire.RefusalReason, cause error) {
+	d.monitor.recordRefusal(reason, cause)
 }
 
 // linkReceiver passes the events of a link's connection to the core.

@@ -94,9 +94,6 @@ func (r *replica) listCounters() (counters []*wire.Counter) {
 		values["gateway.widened"] = statistics.WidenedCount
 		values["gateway.failed_source"] = statistics.FailedSourceCount
 	}
-	if !buildinfo.UsesExchange {
-		addChannelCounters(r, values)
-	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if values[name] > 0 {
 			counters = append(counters, &wire.Counter{Name: name, Value: values[name]})

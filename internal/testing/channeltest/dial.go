@@ -5,9 +5,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
-	"github.com/rivenmoor/heptad/internal/network/transport"
 	"github.com/rivenmoor/heptad/internal/protocol/exchange"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
@@ -16,12 +14,7 @@ const handshakeTimeout = 10 * time.Second
 
 // Dial opens a channel to member through the gateway at gatewayAddress, on a connection of its own. Both end with ctx.
 func Dial(ctx context.Context, gatewayAddress string, members *membership.MemberList, member int) (*Conn, error) {
-	if buildinfo.UsesExchange {
-		return dialRequester(ctx, gatewayAddress, members, member)
-	}
-	return openRoute(ctx, gatewayAddress, members, member, func(pipe *gatewaynet.Pipe) (*transport.Conn, error) {
-		return transport.Connect(pipe.Context, pipe, transport.NewClientConfig(transport.ClientProtocol, members, member), transport.Options{})
-	})
+	return dialRequester(ctx, gatewayAddress, members, member)
 }
 
 // ForwardHandshake copies a host's handshake to member through the gateway at gatewayAddress, until either pipe ends.
@@ -30,11 +23,6 @@ func ForwardHandshake(host *gatewaynet.Pipe, gatewayAddress string, members *mem
 		go func() { _, _ = io.Copy(host, replica) }()
 		_, err := io.Copy(replica, host) // A pipe ends only with an error.
 		return err
-	}
-	if !buildinfo.UsesExchange {
-		runHandshake := func(replica *gatewaynet.Pipe) (*transport.Conn, error) { return nil, copyBytes(replica) }
-		_, _ = openRoute(host.Context, gatewayAddress, members, member, runHandshake)
-		return
 	}
 	if gateway, err := dialGateway(host.Context, gatewayAddress, members, func(exchange.Kind, []byte) {}); err == nil {
 		gateway.cancel(gateway.runHandshake(member, copyBytes))

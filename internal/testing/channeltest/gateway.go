@@ -3,9 +3,7 @@ package channeltest
 import (
 	"context"
 	"crypto/tls"
-	"sync"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/hostapi/replicatest"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -27,19 +25,13 @@ type Gateway struct {
 	// QuorumSize, unless it is zero, replaces the larger one of each independent request.
 	QuorumSize int
 
-	// channels holds each *Conn by its ID, so that a host can attach it on another connection.
-	channels   sync.Map
 	translated translatedChannels
 }
 
 // ServeHost takes a connection with transport.GatewayProtocol. It returns once that or ctx has ended, and with
 // them the channels that were opened on it.
 func (g *Gateway) ServeHost(ctx context.Context, conn *transport.Conn) {
-	if buildinfo.UsesExchange {
-		g.assembleForHost(ctx, conn)
-	} else {
-		switchForHost(ctx, g, conn)
-	}
+	g.assembleForHost(ctx, conn)
 }
 
 // acceptHandshake returns the exporter value of a handshake in member's name, or nil if it has failed.

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/protocol/audit"
 	"github.com/rivenmoor/heptad/internal/server/replica"
@@ -230,7 +229,7 @@ func requireReadRecords(t *testing.T, cluster *Cluster, granteeID string) {
 				Action: "get", Reader: granteeID, Target: "org1/default/a&b",
 			}, read)
 			replicas[read.Replica] = true
-			require.Equal(t, buildinfo.UsesExchange, read.ID != "", "only an independent request names its reads")
+			require.NotEmpty(t, read.ID)
 		}
 		require.GreaterOrEqual(t, len(replicas), cluster.Genesis.Epoch.GetQuorumSize())
 	}

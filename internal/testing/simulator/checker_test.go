@@ -42,7 +42,7 @@ func TestChecksCanFail(t *testing.T) {
 			s.checkStatus(s.companies[0].machine.process, &wire.Status{Checkpoints: []*wire.Checkpoint{{Sequence: 1, StateDigest: otherDigest}}})
 		}},
 		"other result root": {RuleFork, func(s *Simulation, write *Write) {
-			executed := write.getFrame().Outcome.Executed.CloneVT()
+			executed := write.exchange.Outcome.Executed.CloneVT()
 			executed.ResultRoot = otherDigest
 			s.checkExecuted("r0", executed)
 		}},

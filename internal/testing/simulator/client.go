@@ -10,7 +10,6 @@ import (
 
 	"github.com/rivenmoor/heptad/internal/core/host"
 	"github.com/rivenmoor/heptad/internal/core/hostapi"
-	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/crypto/pki/pkitest"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
@@ -30,12 +29,9 @@ var errConnectionRefused = errors.New("no replica listens at the address")
 
 // client is one host. Its clock has no offset.
 type client struct {
-	name string
-	path hostPath
-	// One of these two is set, by Options.UsesExchange.
+	name     string
 	exchange *exchangeHost
-	streamClient
-	keys []pkitest.Key
+	keys     []pkitest.Key
 	// side selects which twin of a member the client reaches.
 	side bool
 	// blockedMembers complete a handshake, and then no packet passes.
@@ -66,12 +62,7 @@ func (s *Simulation) newClient(name string, keys ...pkitest.Key) *client {
 	config := host.Config{
 		ClusterID: s.genesis.ClusterID, Members: s.genesis.Epoch.MemberList, Seed: seed, HostKey: hostKey,
 	}
-	if s.options.UsesExchange {
-		added.exchange = s.newExchangeHost(added, config)
-		added.path = added.exchange
-	} else {
-		s.addStreamHost(added, config)
-	}
+	added.exchange = s.newExchangeHost(added, config)
 	s.hosts = append(s.hosts, added)
 	return added
 }
@@ -93,12 +84,12 @@ func (s *Simulation) findMachine(host *client, member int) *machine {
 	return target
 }
 
-// flushClient carries out the effects of the preceding calls of sender.path.
+// flushClient carries out the effects of the preceding calls of sender.exchange.
 func (s *Simulation) flushClient(sender *client) {
 	if sender.isPaused {
 		return
 	}
-	effects := sender.path.takeEffects()
+	effects := sender.exchange.takeEffects()
 	s.checkMemberCounters(sender)
 	if adopted := effects.adoptedMembers; adopted != nil {
 		if s.tracef("%s adopts member list version=%d", sender.name, adopted.Version); !s.ledger.getLatestEpoch().Includes(adopted) {
@@ -148,9 +139,7 @@ type Write struct {
 	// Request is the latest attempt, which may be a frame. It is nil until the host has sent one.
 	Request *operation.Request
 
-	// exchange replaces streamWrite unless it is nil.
-	exchange *host.Write
-	streamWrite
+	exchange       *host.Write
 	name           string
 	client         *client
 	transaction    *wire.Transaction
@@ -166,21 +155,6 @@ type Write struct {
 // IsAbandoned implements hostapi.Owner.
 func (*Write) IsAbandoned() bool { return false }
 
-// getFrame returns the part of the write that both request paths have.
-func (w *Write) getFrame() *writeframe.Write {
-	if w.exchange != nil {
-		return &w.exchange.Write
-	}
-	return w.getStreamFrame()
-}
-
-func (w *Write) getError() error {
-	if w.exchange != nil {
-		return w.exchange.Err
-	}
-	return w.getStreamError()
-}
-
 // startWrite sends a transaction or, if that is nil, a membership command.
 func (s *Simulation) startWrite(sender *client, transaction *wire.Transaction, command *wire.MembershipCommand, timeout time.Duration) *Write {
 	defer s.flushClient(sender)
@@ -194,6 +168,7 @@ func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, c
 	write := &Write{
 		name:          fmt.Sprintf("%s/write%d", sender.name, sender.operationCount),
 		client:        sender,
+		exchange:      &host.Write{},
 		transaction:   transaction,
 		deadline:      s.GetTime().Add(timeout),
 		startSequence: s.model.observedSequence,
@@ -203,10 +178,7 @@ func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, c
 		write.deadline = write.deadline.Add(time.Nanosecond)
 	}
 	s.writesByDeadline[write.deadline.UnixNano()] = write
-	if s.options.UsesExchange {
-		write.exchange = &host.Write{}
-	}
-	frame := write.getFrame()
+	frame := write.exchange
 	frame.Deadline = write.deadline
 	if transaction != nil {
 		frame.Transaction, frame.IsCommand = wire.Encode(transaction), transaction.Operations[0].GetRevoke() != nil
@@ -214,11 +186,11 @@ func (s *Simulation) queueWrite(sender *client, transaction *wire.Transaction, c
 		frame.MembershipCommand, frame.IsCommand = wire.Encode(command), true
 	}
 	s.tracef("%s begins %.150v %v", write.name, transaction, command)
-	sender.path.startWrite(write, s.random.IntN(len(sender.keys)))
+	sender.exchange.startWrite(write, s.random.IntN(len(sender.keys)))
 	if timeout < longDeadline {
 		s.scheduleAfter(timeout, func() {
 			if !write.IsDone {
-				sender.path.cancelWrite(write)
+				sender.exchange.cancelWrite(write)
 				s.finishWrite(write)
 			}
 		})
@@ -242,8 +214,8 @@ func (s *Simulation) registerWrite(sender *client, encoded []byte) {
 	}
 	for _, attempt := range request.Writes {
 		write := s.writesByDeadline[attempt.Body.DeadlineNs]
-		if write == nil || !bytes.Equal(attempt.Body.Transaction, write.getFrame().Transaction) ||
-			!bytes.Equal(attempt.Body.MembershipCommand, write.getFrame().MembershipCommand) {
+		if write == nil || !bytes.Equal(attempt.Body.Transaction, write.exchange.Transaction) ||
+			!bytes.Equal(attempt.Body.MembershipCommand, write.exchange.MembershipCommand) {
 			s.failf(RuleExactlyOnce, "%s signed a write with deadline=%d that its caller did not start", sender.name, attempt.Body.DeadlineNs)
 			return
 		}
@@ -254,15 +226,15 @@ func (s *Simulation) registerWrite(sender *client, encoded []byte) {
 
 func (s *Simulation) finishWrite(write *Write) {
 	write.client.activeWriteCount--
-	if write.IsDone = true; write.getFrame().Outcome != nil {
-		write.Result = &write.getFrame().Result
+	if write.IsDone = true; write.exchange.Outcome != nil {
+		write.Result = &write.exchange.Result
 		s.statistics.WriteCount++
 		s.checkReceipt(write)
 	} else if write.deadline.Sub(s.GetTime()) > longDeadline/2 {
-		s.checkClientError(write.client, write.name, write.startTime, write.getError())
+		s.checkClientError(write.client, write.name, write.startTime, write.exchange.Err)
 	}
 	s.tracef("%s ends code=%s sequence=%d error=%v",
-		write.name, write.Result.GetCode(), write.Result.GetSequence(), write.getError())
+		write.name, write.Result.GetCode(), write.Result.GetSequence(), write.exchange.Err)
 	if write.onDone != nil {
 		write.onDone()
 	}
@@ -273,9 +245,8 @@ type Read struct {
 	// Result is nil until a quorum has answered.
 	Result *wire.QueryResult
 
-	// One of these two is the latest attempt.
-	exchange *host.Read
-	streamRead
+	// exchange is the latest attempt.
+	exchange      *host.Read
 	name          string
 	client        *client
 	query         *wire.Query
@@ -310,18 +281,11 @@ func (s *Simulation) newRead(sender *client, query *wire.Query) *Read {
 // submitRead takes isExempt as host.Host.StartRead does.
 func (s *Simulation) submitRead(read *Read, isExempt bool) {
 	read.startTime = s.GetTime()
-	read.client.path.startRead(read, s.random.IntN(len(read.client.keys)), isExempt)
-}
-
-func (r *Read) getOutcome() (result []byte, lastChange uint64, epoch *membership.Epoch, err error) {
-	if r.exchange != nil {
-		return r.exchange.Result, r.exchange.LastChange, r.exchange.Epoch, r.exchange.Err
-	}
-	return r.getStreamOutcome()
+	read.client.exchange.startRead(read, s.random.IntN(len(read.client.keys)), isExempt)
 }
 
 func (s *Simulation) finishRead(read *Read) {
-	result, lastChange, epoch, err := read.getOutcome()
+	result, lastChange, epoch, err := read.exchange.Result, read.exchange.LastChange, read.exchange.Epoch, read.exchange.Err
 	if err != nil {
 		s.tracef("%s fails: %v", read.name, err)
 		if errors.Is(err, hostapi.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {
@@ -373,7 +337,7 @@ func (s *Simulation) canClockStepsCauseRefusal(members *membership.MemberList, s
 
 // checkMemberCounters requires that a host has named no correct member as a liar.
 func (s *Simulation) checkMemberCounters(sender *client) {
-	for member, counters := range sender.path.GetMemberCounters() {
+	for member, counters := range sender.exchange.GetMemberCounters() {
 		if counters.OutvotedCount+counters.ForgedCount > 0 && !s.companies[member].machine.isByzantine {
 			s.failf(RuleFalseAccusation, "%s has outvoted_count=%d forged_count=%d for correct member=%d", sender.name, counters.OutvotedCount, counters.ForgedCount, member)
 		}
@@ -383,7 +347,7 @@ func (s *Simulation) checkMemberCounters(sender *client) {
 // countRejectedReplies returns the replies that hosts did not count.
 func (s *Simulation) countRejectedReplies() (rejectedCount uint64) {
 	for _, sender := range s.hosts {
-		counters := sender.path.GetStatistics()
+		counters := sender.exchange.GetStatistics()
 		rejectedCount += counters.MalformedReplyCount + counters.WrongEpochReplyCount + counters.InactiveKeyReplyCount +
 			counters.InvalidSignatureReplyCount
 	}

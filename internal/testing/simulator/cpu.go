@@ -37,7 +37,6 @@ func (p *process) runOnCPU(task func()) {
 func (p *process) runCPUTasks() {
 	for len(p.cpuTasks) > 0 && p.isRunning() {
 		p.cpuCost = 0
-		p.startStreamTask()
 		if p.cpuTasks[0](); p.cpuCost > 0 {
 			p.scheduleAfter(p.cpuCost, func() {
 				p.finishCPUTask()
@@ -59,7 +58,6 @@ func (p *process) flushAfterTask(unflushed *socket) {
 }
 
 func (p *process) finishCPUTask() {
-	p.finishStreamTask()
 	for _, unflushed := range p.unflushedSockets {
 		unflushed.Flush()
 	}

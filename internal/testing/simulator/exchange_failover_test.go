@@ -1,5 +1,3 @@
-//go:build !streams
-
 package simulator
 
 import (
@@ -37,7 +35,7 @@ func TestF1SilentMemberAmongTheFirstChannelsDelaysANewHostBriefly(t *testing.T) 
 func TestF1EquallySlowGatewaysCauseFewFailovers(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		options := buildExchangeOptions()
+		options := buildGatewayOptions()
 		options.Seed = seed
 		s := startGatewayCluster(t, options)
 		delayAtGateways(50*time.Millisecond, 400*time.Millisecond, s.listGateways()...)
@@ -91,7 +89,7 @@ func TestP4HostSoonUsesARepairedStandby(t *testing.T) {
 
 func TestP4RefusedHandshakesDoNotDelayTheNextOne(t *testing.T) {
 	t.Parallel()
-	s := startLinkedCluster(t, buildExchangeOptions())
+	s := startLinkedCluster(t, buildGatewayOptions())
 	for _, target := range s.listGateways() {
 		target.tamperItem = func(c *exchangeConnection, original item, _ direction) bool {
 			part := decodeItem[wire.HandshakePart](original, exchange.KindHandshake)
@@ -134,7 +132,7 @@ func TestR6WatchFollowsItsKeyBesideByzantineGatewaysAndTwoByzantineMembers(t *te
 		strategy := []replyStrategy{forgeReplies, varyReplies, withholdReplies}[index%3]
 		t.Run(fmt.Sprintf("%s/reply_strategy=%d", lie.name, strategy), func(t *testing.T) {
 			t.Parallel()
-			options := buildExchangeOptions(0, 3)
+			options := buildGatewayOptions(0, 3)
 			options.Seed = uint64(index)
 			s := startGatewayCluster(t, options)
 			var version uint64

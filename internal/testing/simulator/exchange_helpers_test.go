@@ -1,5 +1,3 @@
-//go:build !streams
-
 // This file and streams_helpers_test.go have the same helpers, for scripts that run on either request path.
 
 package simulator

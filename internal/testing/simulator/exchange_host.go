@@ -7,7 +7,8 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// exchangeHost drives a host.Host, as internal/network/connpool does. It implements hostPath and host.Driver.
+// exchangeHost drives a host.Host, as internal/network/connpool does. It implements host.Driver.
+// A session is the index of its key.
 type exchangeHost struct {
 	*host.Host
 	simulation *Simulation
@@ -44,6 +45,7 @@ func (h *exchangeHost) startWrite(write *Write, session int) {
 
 func (h *exchangeHost) cancelWrite(write *Write) { h.Cancel(&write.exchange.Operation) }
 
+// startProbe has the host compare the answers of all members. Only checkMemberCounters looks at the outcome.
 func (h *exchangeHost) startProbe() {
 	started := &host.Probe{}
 	started.Owner = callbackOwner(func() {})

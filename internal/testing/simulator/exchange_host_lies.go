@@ -160,7 +160,7 @@ func (h *byzantineHost) sendThroughGateway(content *wire.RequestContent, copyCou
 	s.scheduleAfter(s.lieRandom.drawDuration(0, 100*time.Millisecond), conn.Close)
 }
 
-// sendRequestLie is sendLie with Options.UsesExchange.
+// sendRequestLie sends one random invalid or replayed request to a random member.
 func (h *byzantineHost) sendRequestLie() {
 	s, a, r := h.simulation, h.simulation.adversary, h.simulation.lieRandom
 	l := h.findLink(r.IntN(len(s.companies)))

@@ -171,25 +171,10 @@ func (e *exchangeServer) HandleCall(
 
 // handleOutcomes takes node.Effects.SignedBlocks and RefusedRequests.
 func (p *process) handleOutcomes(blocks []*node.SignedBlock, refused []*operation.Request) {
-	if p.exchange != nil {
-		p.exchange.core.HandleOutcomes(blocks, refused, p.readClock())
-	} else {
-		p.handleStreamOutcomes(blocks, refused)
-	}
+	p.exchange.core.HandleOutcomes(blocks, refused, p.readClock())
 }
 
-func (p *process) handleReadStateChange() {
-	if p.exchange != nil {
-		p.exchange.core.HandleReadStateChange()
-	} else {
-		p.handleStreamStateChange()
-	}
-}
+func (p *process) handleReadStateChange() { p.exchange.core.HandleReadStateChange() }
 
 // runHintRound reports whether hints wait for another round.
-func (p *process) runHintRound() bool {
-	if p.exchange != nil {
-		return p.exchange.core.RunHintRound(p.readClock())
-	}
-	return p.runStreamHintRound()
-}
+func (p *process) runHintRound() bool { return p.exchange.core.RunHintRound(p.readClock()) }

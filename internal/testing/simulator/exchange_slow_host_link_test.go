@@ -1,5 +1,3 @@
-//go:build !streams
-
 package simulator
 
 import (
@@ -71,7 +69,7 @@ func TestF1LargestValueCrossesSlowHostLinkBeforeItsDeadline(t *testing.T) {
 func TestF1LargeWriteCrossesVerySlowHostLinkToTheOnlyGatewayOnce(t *testing.T) {
 	t.Parallel()
 	const valueBytes = 100 << 10
-	options := buildExchangeOptions()
+	options := buildGatewayOptions()
 	options.Gateways.SeparateCount = 1
 	s := startLinkedCluster(t, options)
 	sender := s.clients[0]

@@ -1,5 +1,3 @@
-//go:build !streams
-
 package simulator
 
 import (
@@ -61,7 +59,7 @@ func requireForgedAnswersAreIgnored(
 	read := s.startRead(host, buildGet(0))
 	require.NoError(t, s.RunFor(100*time.Millisecond), violation)
 	require.GreaterOrEqual(t, *answerCount, 3)
-	require.Positive(t, host.path.GetStatistics().UnconfirmedReadCount, "the gateway has assembled no decision")
+	require.Positive(t, host.exchange.GetStatistics().UnconfirmedReadCount, "the gateway has assembled no decision")
 	require.Nil(t, read.Result)
 }
 
@@ -73,7 +71,7 @@ func TestR3DirectAnswerNeedsBindingWithActiveKey(t *testing.T) {
 	rotateKeys(t, s, 0, 1, 2)
 	const violation = "R3 violated: retired keys answered in the current epoch"
 	requireForgedAnswersAreIgnored(t, s, host, s.ledger.getLatestEpoch(), false, violation)
-	require.Positive(t, host.path.GetStatistics().InactiveKeyReplyCount)
+	require.Positive(t, host.exchange.GetStatistics().InactiveKeyReplyCount)
 }
 
 func TestR3AnswerInEpochOfEarlierMemberListDoesNotCount(t *testing.T) {
@@ -82,7 +80,7 @@ func TestR3AnswerInEpochOfEarlierMemberListDoesNotCount(t *testing.T) {
 	s.RemoveMember(4)
 	waitUntil(t, s, func() bool { return !s.IsChangingMembers() })
 	host := connectNewClient(t, s)
-	require.False(t, host.path.GetMembers().IsVoter(4))
+	require.False(t, host.exchange.GetMembers().IsVoter(4))
 	// The record of epoch 0, without the keys of the removed member, differs from a current one only in its list.
 	record := &wire.Epoch{}
 	require.NoError(t, record.UnmarshalVT(s.genesis.Epoch.Encoded))
@@ -128,7 +126,7 @@ func TestK3WriteReplyNeedsUnexpiredBinding(t *testing.T) {
 	write := s.startWrite(host, s.buildTransaction(s.buildPut(0, nil)), nil, longDeadline)
 	require.NoError(t, s.RunFor(100*time.Millisecond), "K3 violated: expired keys signed a receipt")
 	require.GreaterOrEqual(t, *answerCount, 3)
-	require.Positive(t, host.path.GetStatistics().UnconfirmedReadCount, "the gateway has assembled no decision")
+	require.Positive(t, host.exchange.GetStatistics().UnconfirmedReadCount, "the gateway has assembled no decision")
 	require.False(t, write.IsDone)
 }
 
@@ -154,7 +152,7 @@ func TestW3ReplyNeedsSignatureOfActiveKey(t *testing.T) {
 	write = s.Put(0)
 	require.NoError(t, s.RunFor(100*time.Millisecond), "W3 violated: a receipt lacks q signatures of active keys")
 	require.False(t, write.IsDone)
-	require.Positive(t, s.clients[0].path.GetStatistics().InvalidSignatureReplyCount)
+	require.Positive(t, s.clients[0].exchange.GetStatistics().InvalidSignatureReplyCount)
 	s.BlockClients()
 	waitForCode(t, s, write, wire.Code_CODE_OK)
 }

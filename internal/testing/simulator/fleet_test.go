@@ -101,7 +101,7 @@ func startFleetOfSize(t *testing.T, size fleetSize) *fleet {
 
 func startFleetWithOptions(t *testing.T, size fleetSize, options Options) *fleet {
 	t.Helper()
-	options.UsesExchange, options.CheckpointIntervalBlocks = true, 256
+	options.CheckpointIntervalBlocks = 256
 	options.CPUCosts.Read = time.Second / time.Duration(size.capacity)
 	options.Gateways.IsPerCompany, options.Gateways.Tick = true, 2*time.Millisecond
 	f := &fleet{Simulation: startLinkedCluster(t, options), getRate: size.getRate}

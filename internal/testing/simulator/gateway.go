@@ -19,9 +19,8 @@ type gatewayMachine struct {
 	hasOwnAddress bool
 	// running is nil while a separate gateway is stopped. That of an embedded one ends with its owner.
 	running *gatewayProcess
-	// tamperItem, or streamTamper without Options.UsesExchange, makes the gateway Byzantine.
+	// tamperItem makes the gateway Byzantine.
 	tamperItem itemTamperFunc
-	streamTamper
 	// uplink, if not nil, limits the links that are opened from then on.
 	uplink *shaper
 }
@@ -31,12 +30,10 @@ type gatewayProcess struct {
 	*gatewayMachine
 	simulation *Simulation
 	// owner is nil for a separate gateway.
-	owner *process
-	// One of these two is set, by Options.UsesExchange.
+	owner    *process
 	exchange *exchangeGateway
-	streamGateway
-	links   []*gatewayLink // By member.
-	sockets []*socket
+	links    []*gatewayLink // By member.
+	sockets  []*socket
 
 	isPaused bool
 }
@@ -102,11 +99,8 @@ func (s *Simulation) listGateways() []*gatewayMachine {
 func (s *Simulation) startGateway(target *gatewayMachine, owner *process) {
 	if target.findProcess() == nil {
 		g := &gatewayProcess{gatewayMachine: target, simulation: s, owner: owner}
-		if target.running, g.links = g, make([]*gatewayLink, len(s.companies)); s.options.UsesExchange {
-			g.exchange = newExchangeGateway(g)
-		} else {
-			g.openSwitch()
-		}
+		target.running, g.links = g, make([]*gatewayLink, len(s.companies))
+		g.exchange = newExchangeGateway(g)
 	}
 }
 
@@ -191,16 +185,12 @@ func (g *gatewayProcess) openLink(target *process) {
 	}
 	s.tracef("%s links to %s", g.name, target.name)
 	g.links[target.member] = &gatewayLink{packetSocket: link, lastReachableTime: s.now}
-	if g.exchange != nil {
-		if target.company != g.replica.company {
-			dialed.company, accepted.company = g.replica.company, target.company
-		}
-		link.handleClose = forgetLink
-		target.exchange.acceptLink(accepted, g.replica.member)
-		g.exchange.adoptLink(link, target.member)
-		return
+	if target.company != g.replica.company {
+		dialed.company, accepted.company = g.replica.company, target.company
 	}
-	g.adoptStreamLink(link, target, forgetLink)
+	link.handleClose = forgetLink
+	target.exchange.acceptLink(accepted, g.replica.member)
+	g.exchange.adoptLink(link, target.member)
 }
 
 func (g *gatewayProcess) newHostSockets() (dialed, accepted *socket) {

@@ -6,8 +6,7 @@ import "time"
 type GatewayOptions struct {
 	// SeparateCount is the number of gateways that the clients' company runs besides its replica's embedded one.
 	SeparateCount int
-	// IsPerCompany gives every company that many, and puts its hosts and gateways at the site of its replica. It needs
-	// Options.UsesExchange.
+	// IsPerCompany gives every company that many, and puts its hosts and gateways at the site of its replica.
 	IsPerCompany bool
 	// HasSecondSite moves every second gateway of a company to the nearest other site. Only the first shares the
 	// partitions of its replica.
@@ -18,7 +17,7 @@ type GatewayOptions struct {
 	HasLies bool
 	// ExtraHostCount is added to the size of the fleet that replicas report.
 	ExtraHostCount int
-	// Tick is how long an event loop of a gateway or replica collects messages, with Options.UsesExchange.
+	// Tick is how long an event loop of a gateway or replica collects messages.
 	Tick time.Duration
 }
 
@@ -48,13 +47,9 @@ func (s *Simulation) scheduleGatewayFault() {
 func (s *Simulation) injectGatewayFault(target *gatewayMachine) {
 	isSeparate := target.replica.gateway != target
 	if s.options.Gateways.HasLies && (isSeparate || target.replica.isByzantine) && s.faultRandom.drawBool(0.6) {
-		if s.options.UsesExchange {
-			lie := drawElement(s.faultRandom, itemLies...)
-			s.tracef("FAULT %s target=%s", lie.name, target.name)
-			target.tamperItem = lie.build(s)
-			return
-		}
-		s.injectPacketLie(target)
+		lie := drawElement(s.faultRandom, itemLies...)
+		s.tracef("FAULT %s target=%s", lie.name, target.name)
+		target.tamperItem = lie.build(s)
 		return
 	}
 	if !isSeparate || target.running == nil || target.running.isPaused {

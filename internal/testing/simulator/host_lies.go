@@ -35,14 +35,10 @@ type byzantineHost struct {
 	hostKey    signature.Signer
 	keys       [byzantineSessionCount]pkitest.Key
 	revocation *Write
-	sockets    []*socket // By member.
-	// earlierFrames holds frames of reads and of writes to send again.
-	earlierFrames []*wire.ClientMessage
-	lastNumber    uint64
+	lastNumber uint64
 	// handleReply gets each reply of a correct member.
 	handleReply func(message *wire.ReplicaMessage)
 
-	// With Options.UsesExchange, these replace sockets and earlierFrames.
 	links           []*byzantineLink
 	earlierContents []*wire.RequestContent
 	// observeItem, if not nil, gets each item that a member sends on a link.
@@ -52,7 +48,7 @@ type byzantineHost struct {
 }
 
 func (s *Simulation) newByzantineHost(owner *company) *byzantineHost {
-	h := &byzantineHost{simulation: s, hostKey: signature.NewEd25519Signer(owner.GenerateKey()), sockets: make([]*socket, len(s.companies))}
+	h := &byzantineHost{simulation: s, hostKey: signature.NewEd25519Signer(owner.GenerateKey())}
 	h.links = make([]*byzantineLink, len(s.companies))
 	h.keys[ownSession] = owner.IssueFor(pki.RoleWorkload, "byzantine", s.GetTime(), pkitest.LongLifetime)
 	h.keys[revokedSession] = owner.IssueFor(pki.RoleWorkload, "revoked", s.GetTime(), pkitest.LongLifetime)
@@ -72,11 +68,7 @@ func (s *Simulation) startByzantineHost() {
 		}
 	}
 	h.revokeSession()
-	if s.options.UsesExchange {
-		s.scheduleEvery(hostLieInterval/2, h.sendRequestLie)
-	} else {
-		s.scheduleEvery(hostLieInterval, h.sendLie)
-	}
+	s.scheduleEvery(hostLieInterval/2, h.sendRequestLie)
 }
 
 func (h *byzantineHost) revokeSession() {

@@ -9,19 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
 
-// hostPath is a host on one of the two request paths. A session is the index of its key.
-type hostPath interface {
-	startRead(read *Read, session int, isExempt bool)
-	startWrite(write *Write, session int)
-	cancelWrite(write *Write)
-	// startProbe has the host compare the answers of all members. Only checkMemberCounters looks at the outcome.
-	startProbe()
-	takeEffects() hostEffects
-	GetMembers() *membership.MemberList
-	GetStatistics() hostapi.Statistics
-	GetMemberCounters() []hostapi.MemberCounters
-}
-
 type hostEffects struct {
 	completed      []hostapi.Owner
 	adoptedMembers *membership.MemberList

@@ -191,8 +191,8 @@ func (s *Simulation) checkUnrecordedResult(block *operation.Block, write *Write,
 
 // checkReceipt checks an outcome that a client accepted.
 func (s *Simulation) checkReceipt(write *Write) {
-	outcome := write.getFrame().Outcome
-	receipt := outcome.BuildReceipt(write.getFrame().Index)
+	outcome := write.exchange.Outcome
+	receipt := outcome.BuildReceipt(write.exchange.Index)
 	proof := receipt.Proof
 	s.checkExecuted("the receipt of "+write.name, proof.Executed)
 	if result, _, err := operation.VerifyReceipt(receipt, s.genesis.ClusterID, s.ledger.getMembers(outcome.Epoch.Number), s.verifier); err != nil || !result.EqualVT(write.Result) {

@@ -6,12 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/protocol/rules"
 )
 
-// FirstExchangeSeed and all later seeds have Options.UsesExchange.
+// FirstExchangeSeed and all later seeds draw GatewayOptions.Tick.
 const FirstExchangeSeed = 10_000_000_000
 
 // Options defines one simulation. DefaultOptions and DrawOptions return complete values.
@@ -22,8 +21,6 @@ type Options struct {
 	SpareCount int
 	// HasSeparateStreams gives each component its own random stream. Regression seeds and scripts rely on a shared one.
 	HasSeparateStreams bool
-	// UsesExchange selects the request path of docs/internals/request-path.md. The build tag exchange requires it.
-	UsesExchange bool
 	// Trace, if not nil, receives one line per event.
 	Trace io.Writer
 
@@ -45,8 +42,6 @@ type Options struct {
 	ClientCount, SessionCount int
 	Gateways                  GatewayOptions
 	CPUCosts                  CPUCosts
-	// ServesWatches makes replicas accept subscriptions and send hints.
-	ServesWatches bool
 	// CoreCount and IsSaturated are those of every node.Config.
 	CoreCount   int
 	IsSaturated bool
@@ -88,7 +83,6 @@ func DefaultOptions(memberCount int) Options {
 	limits.RetainedLogBytes, limits.SegmentBytes = 16<<10, 8<<10
 	return Options{
 		MemberCount:              memberCount,
-		UsesExchange:             buildinfo.UsesExchange,
 		RotationInterval:         15 * time.Minute,
 		MaxClockSkew:             2 * time.Second,
 		CheckpointIntervalBlocks: 16,
@@ -180,7 +174,7 @@ func DrawOptions(seed uint64) Options {
 		options.drawSteeringLies()
 	}
 	if seed >= FirstExchangeSeed {
-		options.UsesExchange, options.Gateways.Tick = true, drawElement(r, 0, millisecond)
+		options.Gateways.Tick = drawElement(r, 0, millisecond)
 	}
 	return options
 }

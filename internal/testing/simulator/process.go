@@ -364,7 +364,7 @@ func (p *process) scheduleKeyCreation(request node.KeyRequest) {
 func (p *process) announceKeys(keys node.KeysCreated) {
 	serving := p.node.GetServingState()
 	isUrgent := serving.ActiveKey == nil || len(serving.Epoch.GetMemberKeys(p.member).StandbyKey) == 0
-	if p.exchange == nil || isUrgent {
+	if isUrgent {
 		p.handleEvent(keys)
 		return
 	}

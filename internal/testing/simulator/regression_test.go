@@ -113,13 +113,11 @@ func TestViewChangeFetchesFullWindowOnSlowNetwork(t *testing.T) {
 	options.NetworkLatency, options.DiskLatency = 25*time.Millisecond, 100*time.Microsecond
 	s := New(options)
 	requireSavedPut(t, s, 0)
-	putInterval := 5 * time.Millisecond
-	if options.UsesExchange {
-		// The primary proposes a block per 18 ms, and must get writes for 40 of them before the view's timeout.
-		for putInterval = 12 * time.Millisecond; len(s.clients) < 70; {
-			s.addClient()
-			s.startRead(s.clients[len(s.clients)-1], buildGet(0))
-		}
+	const putInterval = 12 * time.Millisecond
+	// The primary proposes a block per 18 ms, and must get writes for 40 of them before the view's timeout.
+	for len(s.clients) < 70 {
+		s.addClient()
+		s.startRead(s.clients[len(s.clients)-1], buildGet(0))
 	}
 	require.NoError(t, s.RunFor(time.Second))
 	var highestCommitSequence uint64

@@ -169,7 +169,7 @@ func TestEscrowWithByzantineReplicasAndIssuers(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			options := DefaultOptions(7)
-			options.Seed, options.Liars, options.UsesExchange = seed, []int{1, 2 + int(seed)}, true
+			options.Seed, options.Liars = seed, []int{1, 2 + int(seed)}
 			options.Lies = Lies{
 				Equivocates: true, LiesInStatus: true, LiesInViewChange: true, LiesInCatchUp: true, LiesToClients: true,
 				VariationProbability: 0.1, ReplayProbability: 0.02,
@@ -208,7 +208,7 @@ func TestEscrowWithByzantineReplicasAndIssuers(t *testing.T) {
 
 func startEscrowOnFourSites(t *testing.T, hostSite int) *escrowScript {
 	options := DefaultOptions(7)
-	options.Sites, options.Limits, options.UsesExchange = BuildConsortiumSites(hostSite), node.DefaultLimits(), true
+	options.Sites, options.Limits = BuildConsortiumSites(hostSite), node.DefaultLimits()
 	options.MaxClockSkew = 30 * time.Second
 	return startEscrow(t, options, 0)
 }

@@ -16,7 +16,7 @@ import (
 func TestP4HostReplacesSilentConnectionsToItsOnlyGateways(t *testing.T) {
 	t.Parallel()
 	for _, gatewayCount := range []int{1, 2} {
-		options := buildExchangeOptions()
+		options := buildGatewayOptions()
 		options.Gateways.SeparateCount = gatewayCount
 		s := startLinkedCluster(t, options)
 		sender := s.clients[0]
@@ -85,7 +85,7 @@ func TestF1GatewayDelaysLargePutByOneTimeoutAtMost(t *testing.T) {
 func TestWritesFinishBehindSaturatedLinksOfAllGateways(t *testing.T) {
 	t.Parallel()
 	const hostCount, writesPerHost = 20, 4
-	s, uplink := startHostsBehindSlowSiteLink(t, buildExchangeOptions(), hostCount)
+	s, uplink := startHostsBehindSlowSiteLink(t, buildGatewayOptions(), hostCount)
 	s.options.ValuePaddingBytes = 15_000
 	var writes []*Write
 	for index := range hostCount * writesPerHost {

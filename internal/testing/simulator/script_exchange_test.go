@@ -16,16 +16,10 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-func buildExchangeOptions(liars ...int) Options {
-	options := buildGatewayOptions(liars...)
-	options.UsesExchange = true
-	return options
-}
-
 // startExchangeCluster returns a cluster on four sites whose one host has a standby.
 func startExchangeCluster(t *testing.T, liars ...int) *Simulation {
 	t.Helper()
-	return startGatewayCluster(t, buildExchangeOptions(liars...))
+	return startGatewayCluster(t, buildGatewayOptions(liars...))
 }
 
 // corruptItemGateways makes the separate gateways and those of the Byzantine members Byzantine.
@@ -41,7 +35,7 @@ func dropItems(*exchangeConnection, item, direction) bool { return false }
 
 func TestQ1HostRepeatsNoRequestNumberAtAnyGateway(t *testing.T) {
 	t.Parallel()
-	s, isUsed := startLinkedCluster(t, buildExchangeOptions()), map[uint64]bool{}
+	s, isUsed := startLinkedCluster(t, buildGatewayOptions()), map[uint64]bool{}
 	var silent *gatewayMachine
 	for _, target := range s.listGateways() {
 		target.tamperItem = func(c *exchangeConnection, original item, _ direction) bool {
@@ -211,7 +205,7 @@ func TestF1GatewaysThatServeReadsCannotStopARevocation(t *testing.T) {
 
 func TestF1ProbesDoNotKeepAHostAtASilentGateway(t *testing.T) {
 	t.Parallel()
-	options := buildExchangeOptions()
+	options := buildGatewayOptions()
 	options.Sites = Sites{} // A probe then ends before the grace period of its race.
 	s := startGatewayCluster(t, options)
 	sender := s.clients[0]

@@ -20,12 +20,9 @@ func startWithExpiringValue(t *testing.T, options Options, lifetime time.Duratio
 }
 
 func TestO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T) {
-	runOnBothPaths(t, testO8ValueThatExpiresDuringOutageIsNotRead)
-}
-
-func testO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T, buildOptions optionsBuilder) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
-		s := startWithExpiringValue(t, buildOptions(4), 4*time.Second)
+		s := startWithExpiringValue(t, buildLocalExchangeOptions(4), 4*time.Second)
 		_, deliverCommits := dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "commit") })
 		require.NoError(t, s.RunFor(12*time.Second))
 		s.model.states[len(s.model.states)-1].keys[1].value = nil // The model has no expiry of its own.
@@ -51,11 +48,8 @@ func testO8ValueThatExpiresDuringOutageIsNotRead(t *testing.T, buildOptions opti
 }
 
 func TestO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T) {
-	runOnBothPaths(t, testO8PrimaryWhoseClockIsBehindBlocksNoRead)
-}
-
-func testO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T, buildOptions optionsBuilder) {
-	s := startWithExpiringValue(t, buildOptions(4), 4*time.Second)
+	t.Parallel()
+	s := startWithExpiringValue(t, buildLocalExchangeOptions(4), 4*time.Second)
 	for member := range 4 {
 		if member != s.GetPrimary() {
 			s.StepClock(member, 20*time.Second)
@@ -68,12 +62,9 @@ func testO8PrimaryWhoseClockIsBehindBlocksNoRead(t *testing.T, buildOptions opti
 }
 
 func TestO8SlowDisksBlockNoReadOfExpiringValue(t *testing.T) {
-	runOnBothPaths(t, testO8SlowDisksBlockNoReadOfExpiringValue)
-}
-
-func testO8SlowDisksBlockNoReadOfExpiringValue(t *testing.T, buildOptions optionsBuilder) {
+	t.Parallel()
 	const lifetime = 40 * time.Second
-	s := startWithExpiringValue(t, buildOptions(4), lifetime)
+	s := startWithExpiringValue(t, buildLocalExchangeOptions(4), lifetime)
 	for member := range 4 {
 		s.SetDiskLatency(member, 2500*time.Millisecond)
 	}

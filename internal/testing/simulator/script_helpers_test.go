@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
@@ -21,26 +20,11 @@ func startCluster(t *testing.T, memberCount int, liars ...int) *Simulation {
 	return startClusterWithOptions(t, options)
 }
 
-// buildLocalExchangeOptions is DefaultOptions with independent requests.
+// buildLocalExchangeOptions is DefaultOptions with Byzantine members.
 func buildLocalExchangeOptions(memberCount int, liars ...int) Options {
 	options := DefaultOptions(memberCount)
-	options.UsesExchange, options.Liars = true, liars
+	options.Liars = liars
 	return options
-}
-
-type optionsBuilder func(memberCount int, liars ...int) Options
-
-// runOnBothPaths runs a script on each request path that the build has, in parallel with other tests.
-func runOnBothPaths(t *testing.T, script func(t *testing.T, buildOptions optionsBuilder)) {
-	t.Parallel()
-	for _, usesExchange := range slices.Compact([]bool{buildinfo.UsesExchange, true}) {
-		t.Logf("uses_exchange=%t", usesExchange)
-		script(t, func(memberCount int, liars ...int) Options {
-			options := buildLocalExchangeOptions(memberCount, liars...)
-			options.UsesExchange = usesExchange
-			return options
-		})
-	}
 }
 
 func startClusterWithOptions(t *testing.T, options Options) *Simulation {

@@ -32,7 +32,7 @@ func sumOverHosts(s *Simulation, getCount func(*client) uint64) (sum uint64) {
 	return sum
 }
 
-func getHandshakeCount(sender *client) uint64 { return sender.path.GetStatistics().HandshakeCount }
+func getHandshakeCount(sender *client) uint64 { return sender.exchange.GetStatistics().HandshakeCount }
 
 // countDialsInShortOverload has every gateway delay each direction by delay, for 1 s.
 func countDialsInShortOverload(t *testing.T, hostCount int, delay time.Duration) uint64 {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/core/node"
 	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
@@ -28,10 +27,6 @@ func TestPairThatPrecedesRevocationOfInterimKeysIsNotInstalled(t *testing.T) {
 	t.Parallel()
 	require.False(t, isLeakedPairInstalled(t, true), "a command from after the revocation has installed it")
 	isInstalled := isLeakedPairInstalled(t, false)
-	if !buildinfo.UsesExchange {
-		require.False(t, isInstalled)
-		return
-	}
 	// In this schedule, the earlier command is still in the replica's queue and overtakes the new one.
 	knownbugtest.ExpectFailure(t, `^Should be false$`, func(t require.TestingT) { require.False(t, isInstalled) })
 }

@@ -239,10 +239,10 @@ func TestR7HostThatReachesOnlyFaultCountMembersKeepsItsList(t *testing.T) {
 	require.NoError(t, s.RunFor(3*time.Second))
 	requireSavedPut(t, s, 0)
 	require.Nil(t, read.Result)
-	require.Zero(t, outdated.path.GetMembers().Version)
+	require.Zero(t, outdated.exchange.GetMembers().Version)
 
 	outdated.blockedMembers.Remove(2)
-	waitUntil(t, s, func() bool { return outdated.path.GetMembers().Version > 0 })
+	waitUntil(t, s, func() bool { return outdated.exchange.GetMembers().Version > 0 })
 	s.Heal()
 	waitUntil(t, s, func() bool { return read.Result != nil })
 }
@@ -256,7 +256,7 @@ func TestR7RequestsStartAgainUnderNewMemberList(t *testing.T) {
 			return target.process.node.GetServingState().Epoch.IsVoter(4)
 		})
 	})
-	require.True(t, s.clients[0].path.GetMembers().IsVoter(4))
+	require.True(t, s.clients[0].exchange.GetMembers().IsVoter(4))
 	write, read := s.Put(1), s.Get(0)
 	isDone := func() bool { return write.Result != nil && read.Result != nil }
 	require.NoError(t, s.RunUntil(200*time.Millisecond, isDone), "R7 violated: a frame waited under the earlier list")

@@ -23,12 +23,9 @@ func startOverduePut(t *testing.T, s *Simulation, isDropped func(packet Packet) 
 }
 
 func TestW7ReadWaitsForOverdueWriteThatCanStillCommit(t *testing.T) {
-	runOnBothPaths(t, testW7ReadWaitsForOverdueWriteThatCanStillCommit)
-}
-
-func testW7ReadWaitsForOverdueWriteThatCanStillCommit(t *testing.T, buildOptions optionsBuilder) {
+	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {
-		s := startClusterWithOptions(t, buildOptions(4))
+		s := startClusterWithOptions(t, buildLocalExchangeOptions(4))
 		startOverduePut(t, s, func(packet Packet) bool { return isMessageKind(packet, "prepare") && packet.To != 0 })
 		for member := 1; member < 4 && isRestarted; member++ {
 			s.Kill(member)
@@ -51,12 +48,9 @@ func testW7ReadWaitsForOverdueWriteThatCanStillCommit(t *testing.T, buildOptions
 
 // Only two correct members and a liar hold the block, so a quorum answers. Their PREPAREs later vouch for its time (O8).
 func TestW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T) {
-	runOnBothPaths(t, testW7OverdueWriteThatQuorumHasNotSeenNeverCommits)
-}
-
-func testW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T, buildOptions optionsBuilder) {
+	t.Parallel()
 	const liar = 2
-	s := startClusterWithOptions(t, buildOptions(7, liar))
+	s := startClusterWithOptions(t, buildLocalExchangeOptions(7, liar))
 	var heldPackets []Packet
 	startOverduePut(t, s, func(packet Packet) bool {
 		if packet.To > liar && isMessageKind(packet, "proposal", "prepare") {
@@ -76,11 +70,8 @@ func testW7OverdueWriteThatQuorumHasNotSeenNeverCommits(t *testing.T, buildOptio
 }
 
 func TestW7AbandonedBranchHoldsNoReadAfterRepair(t *testing.T) {
-	runOnBothPaths(t, testW7AbandonedBranchHoldsNoReadAfterRepair)
-}
-
-func testW7AbandonedBranchHoldsNoReadAfterRepair(t *testing.T, buildOptions optionsBuilder) {
-	options := buildOptions(7)
+	t.Parallel()
+	options := buildLocalExchangeOptions(7)
 	options.MaxClockSkew = 30 * time.Second
 	s := startClusterWithOptions(t, options)
 	s.Partition(4, 5, 6)

@@ -79,7 +79,7 @@ func TestPrimaryLeavesOutCorrectReplicasWhileLiarsIgnoreClients(t *testing.T) {
 		write := s.Put(0)
 		require.NoError(t, s.RunUntil(400*time.Millisecond, func() bool { return write.IsDone }))
 	}
-	require.Zero(t, s.clients[0].path.GetStatistics().ResendCount)
+	require.Zero(t, s.clients[0].exchange.GetStatistics().ResendCount)
 	requireVersion(t, s, 0, 1+writeCount)
 	require.Positive(t, *droppedCount)
 }

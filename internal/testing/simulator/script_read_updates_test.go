@@ -51,7 +51,7 @@ func TestR5KeyThatChangesInEveryBlockIsReadInOneRoundTrip(t *testing.T) {
 				}
 				latencies := measureHotKeyReads(t, s, writer, 30)
 				t.Logf("host_site=%d shortest=%s median=%s longest=%s second_round_count=%d", hostSite, latencies[0],
-					latencies[len(latencies)/2], slices.Max(latencies), s.clients[0].path.GetStatistics().SecondRoundCount)
+					latencies[len(latencies)/2], slices.Max(latencies), s.clients[0].exchange.GetStatistics().SecondRoundCount)
 				require.Less(t, slices.Max(latencies), findQuorumRoundTrip(s, killedMembers)+maxExecutionSkew)
 			})
 		})

@@ -28,7 +28,7 @@ func (r *urgencyRecorder) ApplyCommit(commit mvcc.Commit) error {
 func startClusterForReplay(t *testing.T) *Simulation {
 	options := DefaultOptions(4)
 	options.Limits, options.MaxClockSkew, options.CheckpointIntervalBlocks = node.DefaultLimits(), 30*time.Second, 128
-	options.UsesExchange, options.ValuePaddingBytes, options.LinkBytesPerSecond = true, 16<<10, 1000*bytesPerMegabit
+	options.ValuePaddingBytes, options.LinkBytesPerSecond = 16<<10, 1000*bytesPerMegabit
 	s := startClusterWithOptions(t, options)
 	dropMessages(s, func(packet Packet) bool { return isMessageKind(packet, "snapshot_request") })
 	return s

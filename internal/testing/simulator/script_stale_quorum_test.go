@@ -35,7 +35,7 @@ func TestQ2OneStatementFewerThanQuorumDecidesNothing(t *testing.T) {
 		read := s.startRead(reader, buildGet(0))
 		require.NoError(t, s.RunFor(2*time.Second), "P2 violated: q-1 stale statements decided a read")
 		require.Nil(t, read.Result)
-		statistics := reader.path.GetStatistics()
+		statistics := reader.exchange.GetStatistics()
 		require.Positive(t, *decisionCount)
 		require.EqualValues(t, *decisionCount, statistics.UnconfirmedReadCount)
 		require.Zero(t, statistics.ForgedRecordCount+statistics.InactiveKeyReplyCount+statistics.WrongEpochReplyCount+

@@ -17,15 +17,12 @@ import (
 
 const connectionLimit = 1 << 12
 
-// server has the state of a replica's request path. With process, it implements the Driver of either core.
+// server has the state of a replica's request path. With process, it implements responder.Driver.
 type server struct {
 	cpu
-	// One of these two is set, by Options.UsesExchange.
-	exchange *exchangeServer
-	streamServer
+	exchange    *exchangeServer
 	credentials *service.Credentials
 
-	// watches is nil without Options.ServesWatches.
 	watches                              *watching.Tracker
 	isHintRoundScheduled, withholdsHints bool
 
@@ -82,14 +79,8 @@ func (p *process) openFrontend() {
 	if err != nil {
 		s.failf(RuleReplicaFailure, "%s: %v", p.name, err)
 	}
-	if s.options.ServesWatches || s.options.UsesExchange {
-		p.watches = watching.NewTracker(p.node, p.scheduleHintRound)
-	}
-	if s.options.UsesExchange {
-		p.openExchangeServer(resumptionKey)
-	} else {
-		p.openStreamServer(resumptionKey)
-	}
+	p.watches = watching.NewTracker(p.node, p.scheduleHintRound)
+	p.openExchangeServer(resumptionKey)
 	s.startGateway(p.gateway, p)
 	s.scheduleAfter(0, s.maintainGatewayLinks) // A gateway serves its first host after its first dials.
 }

@@ -55,7 +55,6 @@ type Simulation struct {
 	gateways []*gatewayMachine
 	// handshakeFlights is by token.
 	handshakeFlights map[string]*handshakeFlight
-	streamCounters
 
 	network   network
 	adversary *adversary

@@ -24,7 +24,6 @@ type socket struct {
 	site  int
 	// company is set at both ends of a link between two companies.
 	company *company
-	streamSocket
 	// isReachable reports whether packets arrive at this end.
 	isReachable func() bool
 	// isBlocked, if set, stops the reader until the next call of readMessages.
@@ -81,9 +80,6 @@ func (k *socket) Flush() {
 		k.unflushed = append(k.unflushed, messages...)
 	}
 	if k.queued = nil; len(k.unflushed) == 0 {
-		return
-	}
-	if k.flushToChannel() {
 		return
 	}
 	s, faults, messages := k.simulation, k.simulation.network.faults, k.unflushed

@@ -63,7 +63,7 @@ func (s *Simulation) StartWorkload() {
 }
 
 func (s *Simulation) startProbe(sender *client) {
-	sender.path.startProbe()
+	sender.exchange.startProbe()
 	s.flushClient(sender)
 }
 

@@ -1,5 +1,3 @@
-//go:build !streams
-
 package verification
 
 // selectedPathMutations are the defects of independent requests that scripts detect only in a build with their tag.

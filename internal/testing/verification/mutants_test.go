@@ -13,8 +13,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 )
 
 // writeOverlay returns a go flag that replaces the mutated files, so that the work tree stays unchanged.
@@ -33,9 +31,6 @@ func writeOverlay(t *testing.T, contents map[string]string) string {
 
 // runGo passes extraFlag in GOFLAGS, so that it also applies to the binaries that a test builds.
 func runGo(t *testing.T, extraFlag string, arguments ...string) (string, error) {
-	if !buildinfo.UsesExchange {
-		extraFlag += " -tags=streams"
-	}
 	command := exec.CommandContext(t.Context(), "go", arguments...)
 	command.Dir = repositoryRoot
 	command.Env = append(os.Environ(), "GOFLAGS="+strings.TrimSpace(os.Getenv("GOFLAGS")+" "+extraFlag))

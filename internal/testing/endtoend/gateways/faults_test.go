@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/cli/provisioning"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/testing/endtoend"
@@ -99,11 +98,7 @@ func TestRevokedGatewayHasNoLinksUntilItsCredentialIsReplaced(t *testing.T) {
 	host.requireProgress("the preferred gateway is revoked")
 	_, err = endtoend.FetchGatewayPage(revoked, "/readyz")
 	require.ErrorContains(t, err, "links, expected at least 5")
-	linkMetric := "rows_total" // Its own reports of reachability count as reply packets.
-	if !buildinfo.UsesExchange {
-		linkMetric = "reply_packets_total"
-	}
-	forwardedCount, err := endtoend.SumGatewayMetric(revoked, linkMetric)
+	forwardedCount, err := endtoend.SumGatewayMetric(revoked, "rows_total") // Its own reports count as reply packets.
 	require.NoError(t, err)
 	require.Zero(t, forwardedCount)
 

@@ -36,9 +36,7 @@ func RunReplica(ctx context.Context, settings *config.Replica, logger *slog.Logg
 func RunGateway(ctx context.Context, settings *config.Gateway, logger *slog.Logger, controlPath string) error {
 	controller := &GatewayController{}
 	return runWithControlServer(controlPath, newModeMux(controller.SetMode, logger), func() error {
-		return gateway.RunWith(ctx, settings, logger, gateway.SinkWrappers{
-			WrapPacketSink: controller.WrapSink, WrapItemSink: controller.WrapItemSink,
-		})
+		return gateway.RunWith(ctx, settings, logger, controller.WrapItemSink)
 	})
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/client"
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/cli/devcluster"
 	"github.com/rivenmoor/heptad/internal/config"
 	"github.com/rivenmoor/heptad/internal/server/issuer"
@@ -187,11 +186,8 @@ func runPowerLoss(t *testing.T, finalMode string) {
 	}
 }
 
-// countOutvotedReads asks the party that compares the members' answers in this build.
+// countOutvotedReads sums the counters of the embedded gateways.
 func countOutvotedReads(ctx context.Context, t *testing.T, session *client.Session) (outvotedCount uint64) {
-	if !buildinfo.UsesExchange {
-		return session.GetClient().GetStatistics().OutvotedReadReplyCount
-	}
 	status, err := session.GetStatus(ctx)
 	require.NoError(t, err)
 	for _, member := range status.Members {

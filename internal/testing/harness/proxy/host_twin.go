@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/base/buildinfo"
 	"github.com/rivenmoor/heptad/internal/crypto/signature"
 	"github.com/rivenmoor/heptad/internal/network/gatewaynet"
 	"github.com/rivenmoor/heptad/internal/network/transport"
@@ -100,9 +99,8 @@ func (f *activeFault) serveHost(member int, host *channeltest.Conn) {
 		case *wire.ClientMessage_Ping:
 			err = host.Send(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_Pong{Pong: true}})
 		case *wire.ClientMessage_OpenSession:
-			if buildinfo.UsesExchange { // Its request has no answer without the proof's result.
-				err = host.Send(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_ResumptionToken{}})
-			}
+			// Its request has no answer without the proof's result.
+			err = host.Send(&wire.ReplicaMessage{RequestId: message.RequestId, Body: &wire.ReplicaMessage_ResumptionToken{}})
 		case *wire.ClientMessage_Read:
 			if err = rewriteFrame(body.Read); err == nil {
 				err = replica.Send(&message)
