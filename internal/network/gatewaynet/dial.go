@@ -1,5 +1,4 @@
-// Package gatewaynet gives channels their sockets: a gateway's connections to hosts and replicas, and what both
-// ends of those need.
+// Package gatewaynet runs the TLS handshakes of a host: with its gateway, and through that with each member.
 package gatewaynet
 
 import (
@@ -11,14 +10,10 @@ import (
 	"time"
 
 	"github.com/rivenmoor/heptad/internal/network/transport"
-	"github.com/rivenmoor/heptad/internal/protocol/channel"
 )
 
-const (
-	// A batch ends once it has fullBatchBytes.
-	fullBatchBytes = 48 << 10
-	maxBatchBytes  = fullBatchBytes + 2*channel.MaxRoutedBodyBytes
-)
+// maxBatchBytes bounds a message on a new connection.
+const maxBatchBytes = 81 << 10
 
 // HostOptions are the limits of a host's connection at the gateway.
 var HostOptions = transport.Options{

@@ -1,5 +1,5 @@
 // Package channel holds what the two ends of a client connection derive from its TLS exporter value:
-// session proofs, their resumption, and the records that cross gateways. It has no I/O.
+// session proofs, their resumption, and the proofs of links. It has no I/O.
 package channel
 
 import (

@@ -1,7 +1,6 @@
-// Package quorum holds the rules by which a client accepts an answer: ReadTally for R3, Write for W3 to W5 and
-// HintTally for R6. ReadRound and Selector choose whom to ask. It has no
-// I/O and no clock. The caller owns the connections and timers, passes in only replies that it received
-// directly (K6), and serializes its calls.
+// Package quorum holds the rules by which a client accepts a receipt (Write, W3 to W5), hints and checks of watches
+// (R6), and a later member list (R7). It has no I/O and no clock. The caller owns the connections and timers, passes in
+// only replies that it received directly (K6), and serializes its calls.
 //
 // Every state machine is tied to one member list. A client that adopts another starts again (R3).
 package quorum

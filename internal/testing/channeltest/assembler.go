@@ -207,7 +207,7 @@ func (l *memberLink) acceptChannel(pipe *gatewaynet.Pipe) {
 // openTranslatedChannel requires the mutex.
 func (h *hostAssembler) openTranslatedChannel(member int, exporter []byte) {
 	channels, translator := &h.translated, replicatest.NewTranslator(member, exporter)
-	opened := newConn(exporter, 0, nil, 0, func() {
+	opened := newConn(exporter, func() {
 		channels.mutex.Lock()
 		defer channels.mutex.Unlock()
 		delete(channels.byID, translator.GetID())

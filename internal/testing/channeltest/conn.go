@@ -3,7 +3,6 @@
 package channeltest
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
@@ -20,24 +19,20 @@ type Conn struct {
 	onClose func()
 
 	mutex sync.Mutex
-	// changed is signaled at each record, and when the channel ends.
+	// changed is signaled at each message, and when the channel ends.
 	changed sync.Cond
-	stream  *channel.Stream
-	sink    channel.Sink
-	address uint64
 	// err is why the channel has ended.
 	err error
 
-	// translate is set for a member's end of independent requests, which has requests in place of a stream.
+	// translate is set for a member's end, and requester for a host's.
 	translate func(*wire.ReplicaMessage)
-	// requester is set for a host's end of them.
 	requester *requester
 	// received holds the translated messages for either end.
 	received [][]byte
 }
 
-func newConn(exporter channel.Exporter, end channel.End, sink channel.Sink, address uint64, onClose func()) *Conn {
-	c := &Conn{exporter: exporter, stream: exporter.NewStream(end), sink: sink, address: address, onClose: sync.OnceFunc(onClose)}
+func newConn(exporter channel.Exporter, onClose func()) *Conn {
+	c := &Conn{exporter: exporter, onClose: sync.OnceFunc(onClose)}
 	c.changed.L = &c.mutex
 	return c
 }
@@ -50,131 +45,61 @@ func (c *Conn) Send(messages ...transport.Message) error {
 	if c.requester != nil {
 		return c.requester.sendMessages(messages)
 	}
-	if c.translate != nil {
-		for _, message := range messages {
-			c.translate(message.(*wire.ReplicaMessage))
-		}
-		return nil
+	for _, message := range messages {
+		c.translate(message.(*wire.ReplicaMessage))
 	}
-	return c.useStream(func() {
-		for _, message := range messages {
-			c.stream.QueueMessage(wire.AppendEncoded(nil, message, message.SizeVT()), 0)
-		}
-		c.stream.SendFragments(c.sink, c.address)
-	})
-}
-
-// SendProbes sends records that no window bounds, and to each of which the replica replies. With independent requests,
-// the gateway does.
-func (c *Conn) SendProbes(count int) error {
-	if c.requester != nil {
-		var ping transport.Message = &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}
-		return c.Send(slices.Repeat([]transport.Message{ping}, count)...)
-	}
-	return c.useStream(func() {
-		for range count {
-			c.stream.SendProbe(c.sink, c.address, 0)
-		}
-	})
-}
-
-// SendIncompleteMessage sends the first fragmentCount fragments of a longer message, as far as the window allows.
-// The Conn sends nothing afterwards.
-func (c *Conn) SendIncompleteMessage(fragmentCount int) error {
-	return c.useStream(func() {
-		c.stream.QueueMessage(make([]byte, fragmentCount*channel.MaxFragmentBytes+1), 0)
-		c.sink = &truncatingSink{Sink: c.sink, remainingCount: fragmentCount}
-		c.stream.SendFragments(c.sink, c.address)
-	})
-}
-
-// truncatingSink drops all packets after remainingCount.
-type truncatingSink struct {
-	channel.Sink
-	remainingCount int
-}
-
-func (s *truncatingSink) QueuePacket(packet channel.Packet) {
-	if s.remainingCount > 0 {
-		s.remainingCount--
-		s.Sink.QueuePacket(packet)
-	}
-}
-
-// useStream calls send under the mutex and flushes, unless the channel has ended.
-func (c *Conn) useStream(send func()) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.err != nil {
-		return c.err
-	}
-	send()
-	if c.sink != nil {
-		c.sink.Flush()
-	}
-	c.changed.Broadcast()
 	return nil
 }
 
-func (c *Conn) deliverMessage(message []byte) {
-	_ = c.useStream(func() { c.received = append(c.received, message) }) // A channel that has ended ignores messages.
+// SendProbes sends count pings, to each of which the gateway replies. It requires a host's end.
+func (c *Conn) SendProbes(count int) error {
+	var ping transport.Message = &wire.ClientMessage{Body: &wire.ClientMessage_Ping{Ping: true}}
+	return c.Send(slices.Repeat([]transport.Message{ping}, count)...)
 }
 
-// GetQueuedBytes returns the size of what waits for the window.
-func (c *Conn) GetQueuedBytes() int {
-	if c.requester != nil {
-		return c.requester.gateway.conn.Load().GetUnsentBytes()
-	}
+// applyChange calls change under the mutex and wakes ReadFrame, unless the channel has ended.
+func (c *Conn) applyChange(change func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.stream.GetUnsentBytes()
+	if c.err == nil {
+		change()
+		c.changed.Broadcast()
+	}
 }
 
-// WaitForSpace blocks while more than maxBytes wait for the window.
+func (c *Conn) deliverMessage(message []byte) {
+	c.applyChange(func() { c.received = append(c.received, message) })
+}
+
+// GetQueuedBytes returns the unsent bytes of the connection to the gateway. It requires a host's end.
+func (c *Conn) GetQueuedBytes() int { return c.requester.gateway.conn.Load().GetUnsentBytes() }
+
+// WaitForSpace blocks while GetQueuedBytes exceeds maxBytes.
 func (c *Conn) WaitForSpace(maxBytes int) {
-	for c.requester != nil && c.GetQueuedBytes() > maxBytes && retry.SleepFor(c.requester.gateway.ctx, pollInterval) {
+	for c.GetQueuedBytes() > maxBytes && retry.SleepFor(c.requester.gateway.ctx, pollInterval) {
 		continue
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for c.err == nil && c.stream.GetUnsentBytes() > maxBytes {
-		c.changed.Wait()
-	}
 }
 
-// ReadFrame returns the next message. Only this call acknowledges, so the window stops a sender that nobody reads.
+// ReadFrame returns the next message.
 func (c *Conn) ReadFrame() ([]byte, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for ; ; c.changed.Wait() {
-		if len(c.received) > 0 {
-			message := c.received[0]
-			c.received = c.received[1:]
-			return message, nil
-		}
-		message, err := c.stream.TakeMessage(max(wire.MaxClientMessageBytes, wire.MaxReplicaMessageBytes))
-		if c.stream.OwesAcknowledgement() && c.err == nil {
-			c.stream.SendEmptyRecord(c.sink, c.address, 0)
-			c.sink.Flush()
-		}
-		if message != nil {
-			return message, nil
-		}
-		if err = cmp.Or(err, c.err); err != nil {
-			return nil, err
+	for ; len(c.received) == 0; c.changed.Wait() {
+		if c.err != nil {
+			return nil, c.err
 		}
 	}
+	message := c.received[0]
+	c.received = c.received[1:]
+	return message, nil
 }
 
-// Close tells the other end, and may be repeated.
+// Close may be repeated.
 func (c *Conn) Close() {
-	if c.translate == nil && c.requester == nil { // It has ended either way.
-		_ = c.useStream(func() { c.stream.SendEmptyRecord(c.sink, c.address, channel.FlagClose) })
-	}
 	c.endChannel(transport.ErrClosed)
 	c.onClose()
 }
 
-func (c *Conn) endChannel(cause error) {
-	_ = c.useStream(func() { c.err = cause }) // The first cause stays.
-}
+// endChannel keeps the first cause.
+func (c *Conn) endChannel(cause error) { c.applyChange(func() { c.err = cause }) }

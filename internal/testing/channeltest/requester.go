@@ -47,7 +47,7 @@ func dialRequester(ctx context.Context, address string, members *membership.Memb
 		gateway.cancel(err)
 		return nil, err
 	}
-	conn := newConn(exporter, channel.HostEnd, nil, 0, func() { gateway.cancel(transport.ErrClosed) })
+	conn := newConn(exporter, func() { gateway.cancel(transport.ErrClosed) })
 	conn.requester = r
 	context.AfterFunc(gateway.ctx, func() { conn.endChannel(context.Cause(gateway.ctx)) })
 	r.mutex.Lock()

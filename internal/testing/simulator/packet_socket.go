@@ -3,11 +3,12 @@ package simulator
 import (
 	"slices"
 	"time"
-
-	"github.com/rivenmoor/heptad/internal/protocol/channel"
 )
 
-// packetSocket sends batches of packets, as gatewaynet.PacketConn does. It implements channel.Sink.
+// maxShortPacketBytes is the size above which a packet is a fragment of a bulk message.
+const maxShortPacketBytes = 16 << 10
+
+// packetSocket sends batches of packets through an optional bandwidth limit.
 type packetSocket struct {
 	*socket
 	// shaper, if not nil, limits the bandwidth. shaped holds the encoded packets that wait for it.
@@ -69,7 +70,7 @@ func (l *shaper) sendNextBatch() {
 func (k *packetSocket) takeShapedBatch() (batch []byte) {
 	hasFragment := false
 	k.shaped = slices.DeleteFunc(k.shaped, func(packet []byte) bool {
-		isFragment := len(packet) > channel.MaxFragmentBytes
+		isFragment := len(packet) > maxShortPacketBytes
 		if isFragment && hasFragment {
 			return false
 		}
