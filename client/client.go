@@ -132,15 +132,13 @@ func New(trust *Trust, options Options) (*Client, error) {
 			}
 		}
 	}
-	dataKeys := newDataKeyCache()
-	poolConfig.OnDataKeyHint = dataKeys.addHint
 	pool := connpool.NewPool(poolConfig)
 	ownTrust.getMembers = pool.GetMembers
 	return &Client{
 		trust:            ownTrust,
 		logger:           logger,
 		pool:             pool,
-		dataKeys:         dataKeys,
+		dataKeys:         newDataKeyCache(),
 		abandonCallbacks: abandonCallbacks,
 		sessions:         map[*Session]struct{}{},
 		issuers:          map[issuerName]*issuerapi.Caller{},

@@ -63,9 +63,6 @@ type dataKeyCache struct {
 	falseReportTime time.Time
 	// writeVersions holds, by namespace, the highest version under which a session may encrypt.
 	writeVersions map[string]uint64
-	// hints is by namespace, and hintFailureTimes by member.
-	hints            map[string]keyHint
-	hintFailureTimes map[int]time.Time
 	// missingWrapTimes holds the last expiry of missingWrapTimeout for each wrap.
 	missingWrapTimes map[wrapName]time.Time
 }
@@ -74,8 +71,7 @@ func newDataKeyCache() *dataKeyCache {
 	return &dataKeyCache{
 		keys: map[issuerapi.DataKeyName]cachedKey{}, fetches: map[issuerapi.DataKeyName]*fetch{},
 		heldKeys: map[string]exchange.HeldKeys{}, prefetches: map[string]*fetch{},
-		writeVersions: map[string]uint64{}, hints: map[string]keyHint{}, hintFailureTimes: map[int]time.Time{},
-		missingWrapTimes: map[wrapName]time.Time{},
+		writeVersions: map[string]uint64{}, missingWrapTimes: map[wrapName]time.Time{},
 	}
 }
 

@@ -25,7 +25,6 @@ const (
 // prefetchDataKeys precedes a request for key, and returns at once with the result of findKnownScope.
 func (s *Session) prefetchDataKeys(ctx context.Context, key, namespace string) (scope string) {
 	scope = s.client.dataKeys.findKnownScope(key, namespace)
-	s.startHintedFetch(scope)
 	if scope == namespace {
 		s.startFirstFetch(ctx, key, namespace)
 	}

@@ -50,7 +50,6 @@ func (e *executor) executeInstallDataKey(install *wire.InstallDataKey, result *w
 	if status.Version > 0 && e.head.HasDataKeyCounts {
 		e.updateDataKeyUse(install.Namespace, status.Version, 0)
 	}
-	e.installedKeys = append(e.installedKeys, &wire.DataKeyHint{Namespace: install.Namespace, Version: version})
 	result.Version = version
 	return wire.Code_CODE_OK
 }

@@ -51,13 +51,3 @@ func TestNewWrappingKeyVoidsInstallAndIsRateLimited(t *testing.T) {
 	f.advanceTime(publicationInterval)
 	f.requireWrite(wire.Code_CODE_OK, issuer, publish)
 }
-
-func TestExecutionListsOnlySavedInstalls(t *testing.T) {
-	f := newFixture(t)
-	install := f.buildInstall(f.owner, testNamespace)
-	rejectedPut := wrapPut(&wire.Put{Key: testKey, Ciphertext: []byte("x"), DataKeyVersion: 1000})
-	execution, err := f.machine.Execute(f.buildBlock(f.signTransaction(f.owner, install, rejectedPut), f.signTransaction(f.owner, install)))
-	require.NoError(t, err)
-	require.Len(t, execution.InstalledKeys, 1)
-	require.Equal(t, f.readDataKeyStatus().Version, execution.InstalledKeys[0].Version)
-}

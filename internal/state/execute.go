@@ -48,8 +48,6 @@ type Execution struct {
 	// AccessScopes lists the namespaces whose readers the block may have changed. It may include AllNamespaces, and
 	// the SPIFFE IDs that the block may have revoked.
 	AccessScopes []string
-	// InstalledKeys lists the data keys that the block has installed.
-	InstalledKeys []*wire.DataKeyHint
 	// AuditBatches holds the entries that the block appended to audit chains.
 	AuditBatches []audit.Batch
 	// DeniedWrites is for the replica's read log, and is no part of the state.
@@ -77,7 +75,6 @@ type executor struct {
 	latestDeadline       int64
 	hasAdmissionChanged  bool
 	accessScopes         []string
-	installedKeys        []*wire.DataKeyHint
 	accounts             []*companyAccount
 	auditChains          []*auditChain
 	deniedWrites         []audit.DeniedWrite
@@ -216,7 +213,7 @@ func (m *Machine) Execute(block *operation.Block) (*Execution, error) {
 	}
 
 	execution := &Execution{Head: head, Results: results, HasAdmissionChanged: e.hasAdmissionChanged, ChangedKeys: e.getChangedKeys()}
-	execution.InstalledKeys, execution.DeniedWrites = e.installedKeys, e.deniedWrites
+	execution.DeniedWrites = e.deniedWrites
 	execution.AuditBatches, execution.AccessScopes = auditBatches, slices.Compact(e.accessScopes)
 	if isCheckpoint {
 		execution.Checkpoint, execution.CheckpointRequesters = m.database.Freeze(), e.checkpointRequesters

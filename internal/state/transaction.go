@@ -55,7 +55,6 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 	}
 	cache, changeCount, hasAdmissionChanged := e.cache, len(e.changes), e.hasAdmissionChanged
 	e.transactionState = transactionState{operationCount: len(operations), initialUseCount: len(e.dataKeyUses)}
-	installCount := len(e.installedKeys)
 	savepoint := e.writes.batch.GetSavepoint()
 	for len(e.operationResults) < len(operations) {
 		e.operationResults = append(e.operationResults, &wire.OperationResult{})
@@ -79,7 +78,6 @@ func (e *executor) executeTransaction(encoded []byte) *wire.Result {
 		if code != wire.Code_CODE_OK {
 			meter.restoreUsage()
 			e.dataKeyUses = e.dataKeyUses[:e.initialUseCount]
-			e.installedKeys = e.installedKeys[:installCount]
 			e.writes.batch.RollBack(savepoint)
 			if e.memoBeforeRevocation != nil {
 				e.namespaces.entries = e.memoBeforeRevocation

@@ -1299,13 +1299,11 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Pong
 	//	*ReplicaMessage_ResumptionToken
 	//	*ReplicaMessage_Hints
-	//	*ReplicaMessage_DataKeyHint
 	//	*ReplicaMessage_WatchStatus
 	//	*ReplicaMessage_ReadUpdate
 	//	*ReplicaMessage_BackupPart
 	//	*ReplicaMessage_AuditPage
 	//	*ReplicaMessage_MemberListUpdate
-	//	*ReplicaMessage_HostCount
 	//	*ReplicaMessage_IssuerAdmission
 	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
 	QueueDelayMs  uint32                `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"` // With a read_reply or write_reply: how long the request waited for a worker (L2).
@@ -1447,15 +1445,6 @@ func (x *ReplicaMessage) GetHints() *Hints {
 	return nil
 }
 
-func (x *ReplicaMessage) GetDataKeyHint() *DataKeyHint {
-	if x != nil {
-		if x, ok := x.Body.(*ReplicaMessage_DataKeyHint); ok {
-			return x.DataKeyHint
-		}
-	}
-	return nil
-}
-
 func (x *ReplicaMessage) GetWatchStatus() *WatchStatus {
 	if x != nil {
 		if x, ok := x.Body.(*ReplicaMessage_WatchStatus); ok {
@@ -1499,15 +1488,6 @@ func (x *ReplicaMessage) GetMemberListUpdate() *MemberListUpdate {
 		}
 	}
 	return nil
-}
-
-func (x *ReplicaMessage) GetHostCount() uint32 {
-	if x != nil {
-		if x, ok := x.Body.(*ReplicaMessage_HostCount); ok {
-			return x.HostCount
-		}
-	}
-	return 0
 }
 
 func (x *ReplicaMessage) GetIssuerAdmission() []byte {
@@ -1575,10 +1555,6 @@ type ReplicaMessage_Hints struct {
 	Hints *Hints `protobuf:"bytes,10,opt,name=hints,proto3,oneof"`
 }
 
-type ReplicaMessage_DataKeyHint struct {
-	DataKeyHint *DataKeyHint `protobuf:"bytes,30,opt,name=data_key_hint,json=dataKeyHint,proto3,oneof"` // Needs no binding: it only starts a fetch (S5).
-}
-
 type ReplicaMessage_WatchStatus struct {
 	WatchStatus *WatchStatus `protobuf:"bytes,18,opt,name=watch_status,json=watchStatus,proto3,oneof"` // A binding and its epoch precede it, as they do a read_reply.
 }
@@ -1597,12 +1573,6 @@ type ReplicaMessage_AuditPage struct {
 
 type ReplicaMessage_MemberListUpdate struct {
 	MemberListUpdate *MemberListUpdate `protobuf:"bytes,14,opt,name=member_list_update,json=memberListUpdate,proto3,oneof"`
-}
-
-type ReplicaMessage_HostCount struct {
-	// The approximate number of the replica's channels, or zero for a few hundred. It precedes another message once it
-	// has changed. Needs no binding: it only paces the search for a gateway (G1).
-	HostCount uint32 `protobuf:"varint,19,opt,name=host_count,json=hostCount,proto3,oneof"`
 }
 
 type ReplicaMessage_IssuerAdmission struct {
@@ -1629,8 +1599,6 @@ func (*ReplicaMessage_ResumptionToken) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Hints) isReplicaMessage_Body() {}
 
-func (*ReplicaMessage_DataKeyHint) isReplicaMessage_Body() {}
-
 func (*ReplicaMessage_WatchStatus) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_ReadUpdate) isReplicaMessage_Body() {}
@@ -1640,8 +1608,6 @@ func (*ReplicaMessage_BackupPart) isReplicaMessage_Body() {}
 func (*ReplicaMessage_AuditPage) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_MemberListUpdate) isReplicaMessage_Body() {}
-
-func (*ReplicaMessage_HostCount) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_IssuerAdmission) isReplicaMessage_Body() {}
 
@@ -2261,59 +2227,6 @@ func (x *LinkResponse) GetRefusal() string {
 	return ""
 }
 
-// DataKeyHint names a data key that a block has installed.
-type DataKeyHint struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DataKeyHint) Reset() {
-	*x = DataKeyHint{}
-	mi := &file_heptad_v1_client_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DataKeyHint) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DataKeyHint) ProtoMessage() {}
-
-func (x *DataKeyHint) ProtoReflect() protoreflect.Message {
-	mi := &file_heptad_v1_client_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DataKeyHint.ProtoReflect.Descriptor instead.
-func (*DataKeyHint) Descriptor() ([]byte, []int) {
-	return file_heptad_v1_client_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *DataKeyHint) GetNamespace() string {
-	if x != nil {
-		return x.Namespace
-	}
-	return ""
-}
-
-func (x *DataKeyHint) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
 var File_heptad_v1_client_proto protoreflect.FileDescriptor
 
 const file_heptad_v1_client_proto_rawDesc = "" +
@@ -2412,7 +2325,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\rhas_equal_set\x18\x02 \x01(\bR\vhasEqualSet\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12$\n" +
 	"\rsubscriptions\x18\x04 \x03(\rR\rsubscriptions\x12!\n" +
-	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\xed\a\n" +
+	"\flast_changes\x18\x05 \x03(\x04R\vlastChanges\"\x8e\a\n" +
 	"\x0eReplicaMessage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
@@ -2428,8 +2341,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\x04pong\x18\b \x01(\bH\x00R\x04pong\x12+\n" +
 	"\x10resumption_token\x18\x0f \x01(\fH\x00R\x0fresumptionToken\x12(\n" +
 	"\x05hints\x18\n" +
-	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x12<\n" +
-	"\rdata_key_hint\x18\x1e \x01(\v2\x16.heptad.v1.DataKeyHintH\x00R\vdataKeyHint\x12;\n" +
+	" \x01(\v2\x10.heptad.v1.HintsH\x00R\x05hints\x12;\n" +
 	"\fwatch_status\x18\x12 \x01(\v2\x16.heptad.v1.WatchStatusH\x00R\vwatchStatus\x128\n" +
 	"\vread_update\x18\x11 \x01(\v2\x15.heptad.v1.ReadUpdateH\x00R\n" +
 	"readUpdate\x128\n" +
@@ -2437,9 +2349,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"backupPart\x125\n" +
 	"\n" +
 	"audit_page\x18( \x01(\v2\x14.heptad.v1.AuditPageH\x00R\tauditPage\x12K\n" +
-	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12\x1f\n" +
-	"\n" +
-	"host_count\x18\x13 \x01(\rH\x00R\thostCount\x12+\n" +
+	"\x12member_list_update\x18\x0e \x01(\v2\x1b.heptad.v1.MemberListUpdateH\x00R\x10memberListUpdate\x12+\n" +
 	"\x10issuer_admission\x18\x10 \x01(\fH\x00R\x0fissuerAdmission\x12$\n" +
 	"\x0equeue_delay_ms\x18\v \x01(\rR\fqueueDelayMsB\x06\n" +
 	"\x04body\"W\n" +
@@ -2502,10 +2412,7 @@ const file_heptad_v1_client_proto_rawDesc = "" +
 	"\fLinkResponse\x12\x1f\n" +
 	"\vis_accepted\x18\x01 \x01(\bR\n" +
 	"isAccepted\x12\x18\n" +
-	"\arefusal\x18\x02 \x01(\tR\arefusal\"E\n" +
-	"\vDataKeyHint\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion*\x80\x04\n" +
+	"\arefusal\x18\x02 \x01(\tR\arefusal*\x80\x04\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16REFUSAL_REASON_INVALID\x10\x01\x12\x1d\n" +
@@ -2537,7 +2444,7 @@ func file_heptad_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_heptad_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_heptad_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_heptad_v1_client_proto_goTypes = []any{
 	(RefusalReason)(0),        // 0: heptad.v1.RefusalReason
 	(*ClientMessage)(nil),     // 1: heptad.v1.ClientMessage
@@ -2562,61 +2469,59 @@ var file_heptad_v1_client_proto_goTypes = []any{
 	(*Counter)(nil),           // 20: heptad.v1.Counter
 	(*LinkRequest)(nil),       // 21: heptad.v1.LinkRequest
 	(*LinkResponse)(nil),      // 22: heptad.v1.LinkResponse
-	(*DataKeyHint)(nil),       // 23: heptad.v1.DataKeyHint
-	(*BackupFetch)(nil),       // 24: heptad.v1.BackupFetch
-	(*AuditFetch)(nil),        // 25: heptad.v1.AuditFetch
-	(*CertificateChain)(nil),  // 26: heptad.v1.CertificateChain
-	(*Query)(nil),             // 27: heptad.v1.Query
-	(*ChangeCursor)(nil),      // 28: heptad.v1.ChangeCursor
-	(*Binding)(nil),           // 29: heptad.v1.Binding
-	(*BackupPart)(nil),        // 30: heptad.v1.BackupPart
-	(*AuditPage)(nil),         // 31: heptad.v1.AuditPage
-	(*MemberListUpdate)(nil),  // 32: heptad.v1.MemberListUpdate
-	(*RangeProof)(nil),        // 33: heptad.v1.RangeProof
-	(*EquivocationProof)(nil), // 34: heptad.v1.EquivocationProof
-	(*MemberKeys)(nil),        // 35: heptad.v1.MemberKeys
+	(*BackupFetch)(nil),       // 23: heptad.v1.BackupFetch
+	(*AuditFetch)(nil),        // 24: heptad.v1.AuditFetch
+	(*CertificateChain)(nil),  // 25: heptad.v1.CertificateChain
+	(*Query)(nil),             // 26: heptad.v1.Query
+	(*ChangeCursor)(nil),      // 27: heptad.v1.ChangeCursor
+	(*Binding)(nil),           // 28: heptad.v1.Binding
+	(*BackupPart)(nil),        // 29: heptad.v1.BackupPart
+	(*AuditPage)(nil),         // 30: heptad.v1.AuditPage
+	(*MemberListUpdate)(nil),  // 31: heptad.v1.MemberListUpdate
+	(*RangeProof)(nil),        // 32: heptad.v1.RangeProof
+	(*EquivocationProof)(nil), // 33: heptad.v1.EquivocationProof
+	(*MemberKeys)(nil),        // 34: heptad.v1.MemberKeys
 }
 var file_heptad_v1_client_proto_depIdxs = []int32{
 	3,  // 0: heptad.v1.ClientMessage.open_session:type_name -> heptad.v1.OpenSession
 	5,  // 1: heptad.v1.ClientMessage.read:type_name -> heptad.v1.ReadFrame
 	11, // 2: heptad.v1.ClientMessage.subscribe:type_name -> heptad.v1.Subscribe
 	13, // 3: heptad.v1.ClientMessage.watch_check:type_name -> heptad.v1.WatchCheck
-	24, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
-	25, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
+	23, // 4: heptad.v1.ClientMessage.backup_fetch:type_name -> heptad.v1.BackupFetch
+	24, // 5: heptad.v1.ClientMessage.audit_fetch:type_name -> heptad.v1.AuditFetch
 	2,  // 6: heptad.v1.ClientMessage.issuer_check:type_name -> heptad.v1.IssuerCheck
-	26, // 7: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
-	26, // 8: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
+	25, // 7: heptad.v1.IssuerCheck.chain:type_name -> heptad.v1.CertificateChain
+	25, // 8: heptad.v1.OpenSession.chain:type_name -> heptad.v1.CertificateChain
 	4,  // 9: heptad.v1.OpenSession.host:type_name -> heptad.v1.HostProof
-	27, // 10: heptad.v1.Read.query:type_name -> heptad.v1.Query
+	26, // 10: heptad.v1.Read.query:type_name -> heptad.v1.Query
 	10, // 11: heptad.v1.Read.watch_reads:type_name -> heptad.v1.WatchRead
 	7,  // 12: heptad.v1.ReadUpdate.answer:type_name -> heptad.v1.FrameAnswer
 	7,  // 13: heptad.v1.ReadReply.answers:type_name -> heptad.v1.FrameAnswer
-	28, // 14: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
-	29, // 15: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
-	29, // 16: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
+	27, // 14: heptad.v1.WatchRead.from:type_name -> heptad.v1.ChangeCursor
+	28, // 15: heptad.v1.ReplicaMessage.binding:type_name -> heptad.v1.Binding
+	28, // 16: heptad.v1.ReplicaMessage.next_binding:type_name -> heptad.v1.Binding
 	9,  // 17: heptad.v1.ReplicaMessage.read_reply:type_name -> heptad.v1.ReadReply
 	16, // 18: heptad.v1.ReplicaMessage.write_reply:type_name -> heptad.v1.WriteReply
 	17, // 19: heptad.v1.ReplicaMessage.refusal:type_name -> heptad.v1.Refusal
 	18, // 20: heptad.v1.ReplicaMessage.status_report:type_name -> heptad.v1.StatusReport
 	12, // 21: heptad.v1.ReplicaMessage.hints:type_name -> heptad.v1.Hints
-	23, // 22: heptad.v1.ReplicaMessage.data_key_hint:type_name -> heptad.v1.DataKeyHint
-	14, // 23: heptad.v1.ReplicaMessage.watch_status:type_name -> heptad.v1.WatchStatus
-	8,  // 24: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
-	30, // 25: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
-	31, // 26: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
-	32, // 27: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
-	33, // 28: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
-	0,  // 29: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
-	19, // 30: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
-	20, // 31: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
-	34, // 32: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
-	35, // 33: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
-	26, // 34: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	14, // 22: heptad.v1.ReplicaMessage.watch_status:type_name -> heptad.v1.WatchStatus
+	8,  // 23: heptad.v1.ReplicaMessage.read_update:type_name -> heptad.v1.ReadUpdate
+	29, // 24: heptad.v1.ReplicaMessage.backup_part:type_name -> heptad.v1.BackupPart
+	30, // 25: heptad.v1.ReplicaMessage.audit_page:type_name -> heptad.v1.AuditPage
+	31, // 26: heptad.v1.ReplicaMessage.member_list_update:type_name -> heptad.v1.MemberListUpdate
+	32, // 27: heptad.v1.WriteReply.proof:type_name -> heptad.v1.RangeProof
+	0,  // 28: heptad.v1.Refusal.reason:type_name -> heptad.v1.RefusalReason
+	19, // 29: heptad.v1.StatusReport.members:type_name -> heptad.v1.MemberReport
+	20, // 30: heptad.v1.StatusReport.counters:type_name -> heptad.v1.Counter
+	33, // 31: heptad.v1.StatusReport.equivocation_proofs:type_name -> heptad.v1.EquivocationProof
+	34, // 32: heptad.v1.MemberReport.keys:type_name -> heptad.v1.MemberKeys
+	25, // 33: heptad.v1.LinkRequest.chain:type_name -> heptad.v1.CertificateChain
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_heptad_v1_client_proto_init() }
@@ -2656,13 +2561,11 @@ func file_heptad_v1_client_proto_init() {
 		(*ReplicaMessage_Pong)(nil),
 		(*ReplicaMessage_ResumptionToken)(nil),
 		(*ReplicaMessage_Hints)(nil),
-		(*ReplicaMessage_DataKeyHint)(nil),
 		(*ReplicaMessage_WatchStatus)(nil),
 		(*ReplicaMessage_ReadUpdate)(nil),
 		(*ReplicaMessage_BackupPart)(nil),
 		(*ReplicaMessage_AuditPage)(nil),
 		(*ReplicaMessage_MemberListUpdate)(nil),
-		(*ReplicaMessage_HostCount)(nil),
 		(*ReplicaMessage_IssuerAdmission)(nil),
 	}
 	type x struct{}
@@ -2671,7 +2574,7 @@ func file_heptad_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_heptad_v1_client_proto_rawDesc), len(file_heptad_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

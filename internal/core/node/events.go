@@ -163,8 +163,6 @@ type SignedBlock struct {
 	Epoch     *membership.Epoch
 	Results   *operation.BlockResults
 	Signature []byte
-	// InstalledKeys is that of state.Execution.
-	InstalledKeys []*wire.DataKeyHint
 }
 
 // Effects lists what the caller must do after one or more events. Everything in it is safe to do

@@ -9,7 +9,6 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/operation"
 	"github.com/rivenmoor/heptad/internal/state"
 	"github.com/rivenmoor/heptad/internal/state/mvcc"
-	"github.com/rivenmoor/heptad/internal/wire"
 )
 
 const (
@@ -123,7 +122,7 @@ func (n *Node) finishBatch(batch []executedBlock) {
 		if wasBehind {
 			n.updateVoting()
 		}
-		n.signResults(executed.results, executed.InstalledKeys)
+		n.signResults(executed.results)
 		n.finishStage(executed.block, StageExecution)
 		if executed.results != nil {
 			n.reporter.activityTime = n.clock.Now
@@ -152,15 +151,14 @@ func (n *Node) finishBatch(batch []executedBlock) {
 }
 
 // signResults signs one EXECUTED statement for all requests of a block (O6).
-func (n *Node) signResults(results *operation.BlockResults, installedKeys []*wire.DataKeyHint) {
+func (n *Node) signResults(results *operation.BlockResults) {
 	key := n.serving.Load().ActiveKey
 	if results == nil || key == nil {
 		return
 	}
 	n.effects.SignedBlocks = append(n.effects.SignedBlocks, &SignedBlock{
-		Epoch:         n.getEpoch(),
-		Results:       results,
-		InstalledKeys: installedKeys,
-		Signature:     key.GetMemberSigner().Sign(operation.BuildExecutedBytes(n.genesis.ClusterID, results.Executed)),
+		Epoch:     n.getEpoch(),
+		Results:   results,
+		Signature: key.GetMemberSigner().Sign(operation.BuildExecutedBytes(n.genesis.ClusterID, results.Executed)),
 	})
 }

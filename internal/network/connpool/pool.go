@@ -34,8 +34,6 @@ type Config struct {
 	Members *membership.MemberList
 	// OnMembersChange, if set, stores each later member list that the pool adopts (R7).
 	OnMembersChange func(*membership.MemberList) error
-	// OnDataKeyHint, if set, takes a member's unverified hint (S5). It must not block.
-	OnDataKeyHint func(member int, hint *wire.DataKeyHint)
 	// Addresses overrides the member list's client addresses, by company name.
 	Addresses map[string]string
 	// GatewayAddresses lists the gateways of the host's company, the preferred one first.

@@ -15,8 +15,6 @@ type GatewayOptions struct {
 	FaultInterval time.Duration
 	// With HasLies, those faults also make the separate gateways and those of Byzantine members Byzantine, beyond the end of the faults.
 	HasLies bool
-	// ExtraHostCount is added to the size of the fleet that replicas report.
-	ExtraHostCount int
 	// Tick is how long an event loop of a gateway or replica collects messages.
 	Tick time.Duration
 }
@@ -30,7 +28,6 @@ func drawGatewayOptions(seed uint64) GatewayOptions {
 	return GatewayOptions{
 		SeparateCount: drawElement(r, 0, 1, 2, 2, 3),
 		FaultInterval: drawElement(r, 0, 300*time.Millisecond, time.Second), HasLies: r.drawBool(0.6),
-		ExtraHostCount: drawElement(r, 0, 0, 600),
 	}
 }
 
