@@ -53,7 +53,7 @@ type Statistics struct {
 	ReadCount uint64
 	// WidenedReadCount is the number of reads that were late, or were sent again.
 	WidenedReadCount uint64
-	// SecondRoundCount is the number of reads that asked for a result as of a sequence number.
+	// SecondRoundCount is always zero, because gateways run the rounds.
 	SecondRoundCount uint64
 	WriteCount       uint64
 	// ResendCount is the number of times that a write was sent to all replicas again.
@@ -62,8 +62,8 @@ type Statistics struct {
 	// These count the replies that were rejected: for a result that its digest or proof does not cover,
 	// an unknown epoch, a channel bound to a key that is not active, or a wrong signature.
 	MalformedReplyCount, WrongEpochReplyCount, InactiveKeyReplyCount, InvalidSignatureReplyCount uint64
-	// These count the well-formed replies that differed from the accepted answer. A correct replica
-	// can differ on a read of a key that is being written, but never on a write.
+	// OutvotedReadReplyCount is the number of answers to CheckMembers that differed from the accepted one.
+	// OutvotedWriteReplyCount is always zero, because a gateway forwards only a quorum's replies.
 	OutvotedReadReplyCount, OutvotedWriteReplyCount uint64
 	// UnconfirmedReadCount is the number of times that a read discarded valid replies because fewer
 	// than a quorum matched.

@@ -154,25 +154,3 @@ func TestMembersThatAwaitKeysCountAsVotersInSuspensions(t *testing.T) {
 	require.False(t, f.canVote(1, interim))
 	f.requireSuspend(wire.Code_CODE_CONFLICT, 2, &wire.Suspend{Member: 2})
 }
-
-func TestEpochWithManyRevokedAuthoritiesFitsEarlierClients(t *testing.T) {
-	const maxReleasedEpochBytes = 16384 // A client of v0.4.0 refuses a longer epoch.
-	f := newFixture(t)
-	for _, member := range []int{1, 2} {
-		company := f.Companies[member]
-		for range wire.MaxListedRevocationCount {
-			authority, err := company.Root.IssueAuthority(company.GenerateKey(), pki.NewValidity(f.now, time.Hour, time.Minute))
-			require.NoError(t, err)
-			revocation := buildRevokeFingerprint(pki.ComputeFingerprint(authority.Certificate))
-			revocation.GetRevoke().Certificate = authority.Certificate.Raw
-			f.advanceTime(time.Second)
-			f.requireWrite(wire.Code_CODE_OK, company.Operator, revocation)
-		}
-		require.Less(t, len(f.machine.GetHead().Epoch.Encoded), maxReleasedEpochBytes)
-		f.revokeBothKeys(member)
-	}
-	epochBytes := len(f.machine.GetHead().Epoch.Encoded)
-	knownbugtest.ExpectFailure(t, `^"17\d{3}" is not less than or equal to "16384"`, func(t require.TestingT) {
-		require.LessOrEqual(t, epochBytes, maxReleasedEpochBytes)
-	})
-}

@@ -10,7 +10,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// Answer is one replica's answer to a query (R2).
+// Answer is one replica's answer to a query.
 type Answer struct {
 	// Epoch and ExecutedSequence are the latest, whatever sequence number was read.
 	Epoch            *membership.Epoch

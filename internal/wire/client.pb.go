@@ -119,14 +119,8 @@ func (RefusalReason) EnumDescriptor() ([]byte, []int) {
 	return file_heptad_v1_client_proto_rawDescGZIP(), []int{0}
 }
 
-// ClientMessage is one frame from a client to a replica. The ALPN protocol name carries the format
-// version.
-//
-// A replica opens a session before it looks at the next message, so a client sends open_session and its
-// first request in one packet, directly after the handshake. Replies may come in any order.
-//
-// Everything but open_session, ping and issuer_check requires that a session was opened on the connection. A replica closes
-// a connection that has opened none within 10 seconds.
+// ClientMessage and ReplicaMessage are not sent. They are the form in which tests script a member or a host, and
+// package replicatest translates them to and from the items of exchange.proto.
 type ClientMessage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client and repeated in the reply. It gives reads their freshness, so the client
@@ -583,7 +577,7 @@ func (x *HostProof) GetSignature() []byte {
 	return nil
 }
 
-// ReadFrame holds the reads that waited in a host when it was sent (R2).
+// ReadFrame holds the reads that waited in a host when it was sent.
 type ReadFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The client never uses one twice. It is odd if the frame may hold expensive reads.
@@ -1306,7 +1300,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_MemberListUpdate
 	//	*ReplicaMessage_IssuerAdmission
 	Body          isReplicaMessage_Body `protobuf_oneof:"body"`
-	QueueDelayMs  uint32                `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"` // With a read_reply or write_reply: how long the request waited for a worker (L2).
+	QueueDelayMs  uint32                `protobuf:"varint,11,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"` // With a read_reply or write_reply: how long the request waited for a worker.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

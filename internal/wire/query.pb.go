@@ -930,7 +930,7 @@ func (x *QueryResult) GetHasScopes() bool {
 	return false
 }
 
-// ReadAnswer is one replica's answer to a Query (R2).
+// ReadAnswer is one replica's answer to a Query.
 type ReadAnswer struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	EpochDigest      []byte                 `protobuf:"bytes,1,opt,name=epoch_digest,json=epochDigest,proto3" json:"epoch_digest,omitempty"`

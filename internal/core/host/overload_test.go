@@ -108,7 +108,7 @@ func TestP4ServiceResumesSoonAfterAnyOutage(t *testing.T) {
 	}
 }
 
-func TestL2OnlyOpenLoopExcessIsRefused(t *testing.T) {
+func TestF6OnlyOpenLoopExcessIsRefused(t *testing.T) {
 	const timeout = 3 * time.Second
 	list := buildList()
 	t.Run("open loop", func(t *testing.T) {

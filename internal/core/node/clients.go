@@ -24,7 +24,7 @@ var (
 // GetServingState is safe for concurrent use.
 func (n *Node) GetServingState() *ServingState { return n.serving.Load() }
 
-// Read answers a query as of sequence, which may be mvcc.Latest (R2, R5). It is safe for
+// Read answers a query as of sequence, which may be mvcc.Latest (R5). It is safe for
 // concurrent use and never waits for the node's goroutine.
 func (n *Node) Read(reader *membership.Identity, query *wire.Query, sequence uint64, includesResult bool) (*wire.ReadAnswer, error) {
 	return n.runRead(func() (*wire.ReadAnswer, error) {

@@ -46,7 +46,7 @@ func TestR5RequestIsAnsweredAsOfItsFloorOrLater(t *testing.T) {
 	request.row.MinSequence, request.row.Selection = 1000, []byte{9} // They apply only to a later round.
 	floor := request.exchangeRow().Sequence
 	f.putValue("second")
-	require.True(t, host.buildGet().exchangeRow().hasValue("second"), "R2 violated: an answer was reused")
+	require.True(t, host.buildGet().exchangeRow().hasValue("second"), "Q1 violated: an answer was reused")
 
 	reply := request.buildRound(floor-1, 0, 2).exchangeRow()
 	require.Equal(t, floor, reply.Sequence, "R5 violated")

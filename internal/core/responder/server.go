@@ -1,4 +1,4 @@
-// Package responder is a member's side of independent requests: channels, sessions, answers and notices.
+// Package responder is a member's side of the request path: channels, sessions, answers and notices.
 // docs/internals/request-path.md has the rules.
 //
 // It has no I/O, clock or goroutine. A Server is shared by a few Loops, each with its own Links. A Loop answers small

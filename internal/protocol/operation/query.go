@@ -11,7 +11,7 @@ const (
 	bytesPerRequest = wire.FullAnswerBytes / wire.MaxFrameLength
 )
 
-// ComputeResultDigest returns the digest of an encoded wire.QueryResult (R2).
+// ComputeResultDigest returns the digest of an encoded wire.QueryResult.
 func ComputeResultDigest(result []byte) wire.Digest {
 	return wire.ComputeDigest(queryResultDomain, result)
 }

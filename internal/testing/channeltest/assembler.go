@@ -15,7 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// translatedChannels holds the channels of independent requests. Its mutex guards all of a Gateway's assemblers too.
+// translatedChannels holds the open channels. Its mutex guards all of a Gateway's assemblers too.
 type translatedChannels struct {
 	mutex sync.Mutex
 	byID  map[uint64]*replicatest.Translator
@@ -59,7 +59,7 @@ type quorumSizes int
 func (s quorumSizes) GetFaultCount() int { return membership.ComputeFaultCount(int(s)) }
 func (s quorumSizes) GetQuorumSize() int { return membership.ComputeQuorumSize(int(s)) }
 
-// assembleForHost is ServeHost for independent requests.
+// assembleForHost implements ServeHost.
 func (g *Gateway) assembleForHost(ctx context.Context, conn *transport.Conn) {
 	h := &hostAssembler{Gateway: g, channelContext: ctx, conn: conn}
 	ctx, cancel := context.WithCancel(ctx)

@@ -22,7 +22,7 @@ type Gateway struct {
 	ServeChannel func(member int, conn *Conn)
 	// InterceptHandshake, if set, reports whether it has taken over a handshake. That channel's records are dropped.
 	InterceptHandshake func(member int, pipe *gatewaynet.Pipe) bool
-	// QuorumSize, unless it is zero, replaces the larger one of each independent request.
+	// QuorumSize, unless it is zero, replaces the larger one of each request.
 	QuorumSize int
 
 	translated translatedChannels

@@ -19,7 +19,7 @@ import (
 
 const pollInterval = 5 * time.Millisecond
 
-// gatewayClient is a host's end of the connection to one gateway, for independent requests. It dials again when the
+// gatewayClient is a host's end of the connection to one gateway. It dials again when the
 // gateway closes the connection, as that does after 10 s unless f+1 members have reported the host's account.
 type gatewayClient struct {
 	// ctx ends with the client, and has the cause.

@@ -15,7 +15,7 @@ import (
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
-// requester is a host's end of one channel of independent requests. It is the inverse of replicatest.Translator: it
+// requester is a host's end of one channel. It is the inverse of replicatest.Translator: it
 // sends each wire.ClientMessage as a request to one member, and turns the outcome into a wire.ReplicaMessage. It
 // verifies no tag.
 type requester struct {
@@ -149,8 +149,8 @@ func (r *requester) buildRequest(message *wire.ClientMessage, content *wire.Requ
 	return request
 }
 
-// AuthenticateAtGateway opens a session at f+1 members in one request, after which the gateway of independent requests
-// knows the host's account. signSession returns the session's proof for a channel. Streams need no such step.
+// AuthenticateAtGateway opens a session at f+1 members in one request, after which the gateway
+// knows the host's account. signSession returns the session's proof for a channel.
 func (c *Conn) AuthenticateAtGateway(signSession func(channel.Exporter) *wire.OpenSession) error {
 	r := c.requester
 	if r == nil {

@@ -2,7 +2,7 @@ package simulator
 
 import "time"
 
-// GatewayOptions describes the gateways (G1). With the zero value, hosts use the replicas' embedded ones, which are correct.
+// GatewayOptions describes the gateways. With the zero value, hosts use the replicas' embedded ones, which are correct.
 type GatewayOptions struct {
 	// SeparateCount is the number of gateways that the clients' company runs besides its replica's embedded one.
 	SeparateCount int

@@ -8,7 +8,7 @@ import (
 // hostFragmentBytes is how much of a bulk message crosses a limited link before another message can overtake it.
 const hostFragmentBytes = 16 << 10
 
-// hostLink is one direction of a host's link, with independent requests. Its connections take turns by fragment.
+// hostLink is one direction of a host's link. Its connections take turns by fragment.
 type hostLink struct {
 	// limit has the rate, and counts the bytes.
 	limit     *shaper

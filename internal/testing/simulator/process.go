@@ -95,7 +95,7 @@ func (s *Simulation) openProcess(target *machine) {
 	}
 	target.process = p
 	p.renewBinding()
-	p.openFrontend()
+	p.openServer()
 	p.scheduleFlush()
 }
 

@@ -7,12 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// startLargeFleet returns a cluster whose hostCount hosts are told that they are among 10,000.
+// startLargeFleet returns a cluster with hostCount hosts, of which all but the first keep reading.
 func startLargeFleet(t *testing.T, hostCount int, liars ...int) *Simulation {
 	t.Helper()
-	options := buildGatewayOptions(liars...)
-	options.Gateways.ExtraHostCount = 10_000
-	s := startGatewayCluster(t, options)
+	s := startGatewayCluster(t, buildGatewayOptions(liars...))
 	for len(s.clients) < hostCount {
 		s.addClient()
 	}

@@ -50,8 +50,8 @@ func TestR5KeyThatChangesInEveryBlockIsReadInOneRoundTrip(t *testing.T) {
 					s.Kill(member)
 				}
 				latencies := measureHotKeyReads(t, s, writer, 30)
-				t.Logf("host_site=%d shortest=%s median=%s longest=%s second_round_count=%d", hostSite, latencies[0],
-					latencies[len(latencies)/2], slices.Max(latencies), s.clients[0].exchange.GetStatistics().SecondRoundCount)
+				t.Logf("host_site=%d shortest=%s median=%s longest=%s", hostSite, latencies[0],
+					latencies[len(latencies)/2], slices.Max(latencies))
 				require.Less(t, slices.Max(latencies), findQuorumRoundTrip(s, killedMembers)+maxExecutionSkew)
 			})
 		})

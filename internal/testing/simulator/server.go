@@ -32,7 +32,7 @@ type server struct {
 	sockets []*socket
 }
 
-// checkedNode checks every answer that a correct replica's front end gets from its node.
+// checkedNode checks every answer that a correct replica's responder gets from its node.
 type checkedNode struct {
 	*node.Node
 	owner *process
@@ -73,7 +73,7 @@ func (n checkedNode) checkAnswer(reader *membership.Identity, query *wire.Query,
 	}
 }
 
-func (p *process) openFrontend() {
+func (p *process) openServer() {
 	s := p.simulation
 	resumptionKey, err := channel.DeriveResumptionKey(s.genesis.ClusterID, p.company.Operator.PrivateKey)
 	if err != nil {

@@ -10,7 +10,7 @@ const (
 	anyAssertion = `_test\.go:\d+: `
 )
 
-// exchangeGuards are those of independent requests, beside responderMutations.
+// exchangeGuards are those of the request path, beside responderMutations.
 var exchangeGuards = []guard{
 	{
 		"q1_numbers_restart_at_failover", "TestQ1HostRepeatsNoRequestNumberAtAnyGateway", "Q1 violated",

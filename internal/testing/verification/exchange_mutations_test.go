@@ -1,7 +1,7 @@
 package verification
 
-// selectedPathMutations are the defects of independent requests that scripts detect only in a build with their tag.
-var selectedPathMutations = []mutation{
+// hostMutations are defects of a host's verification, and of the statements that it verifies.
+var hostMutations = []mutation{
 	{
 		name: "not_found_without_last_change",
 		edits: []edit{{exchangePackage + "/statement.go",

@@ -39,7 +39,7 @@ type detector struct {
 
 var mutations = slices.Concat(
 	responderMutations,
-	protocolMutations, requestPathMutations, selectedPathMutations,
+	protocolMutations, requestPathMutations, hostMutations,
 	authenticationMutations, grantMutations, watchMutations,
 	escrowMutations,
 )

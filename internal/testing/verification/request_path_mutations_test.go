@@ -1,6 +1,6 @@
 package verification
 
-// requestPathMutations are defects of what both request paths use.
+// requestPathMutations are defects of sessions, writes and watches.
 var requestPathMutations = []mutation{
 	{
 		name:      "only_first_data_key_checked",

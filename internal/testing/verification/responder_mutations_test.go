@@ -9,7 +9,7 @@ func mutateResponder(name, file, original, replacement, test, failure string) mu
 	}
 }
 
-// responderMutations are defects of a member that answers independent requests.
+// responderMutations are defects of a member's side of the request path.
 var responderMutations = []mutation{
 	mutateResponder("replay_window_unchecked", "channel.go",
 		"!c.replayWindows.Accept(content.Number):", "!c.replayWindows.Accept(content.Number) && false:",

@@ -24,8 +24,8 @@ type Link struct {
 	writes map[int][]byte
 }
 
-// Translator is a member's end of one channel of independent requests. It turns each row into the messages that a
-// Connection takes, and their replies into an answer, so that every Script applies to both request paths.
+// Translator is a member's end of one channel. It turns each row into the messages that a
+// Connection takes, and their replies into an answer.
 type Translator struct {
 	// HandleRequest passes a message to the replica, which may call HandleReply before it returns.
 	HandleRequest func(*wire.ClientMessage)

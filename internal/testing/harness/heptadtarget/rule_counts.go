@@ -41,7 +41,6 @@ func (s *system) sumRuleCounts() map[string]uint64 {
 		counts["client.invalid_signature"] += statistics.InvalidSignatureReplyCount
 		counts["client.invalid_tag"] += statistics.ForgedRecordCount
 		counts["client.outvoted_read"] += statistics.OutvotedReadReplyCount
-		counts["client.outvoted_write"] += statistics.OutvotedWriteReplyCount
 		counts["client.unconfirmed_read"] += statistics.UnconfirmedReadCount
 		counts["client.untrusted_server"] += statistics.UntrustedServerCount
 		counts["client.invalid_binding"] += statistics.InvalidBindingCount
