@@ -24,7 +24,7 @@ func (s *Session) FetchAudit(ctx context.Context, member int, request *wire.Audi
 			case <-ctx.Done():
 				return
 			}
-			isTransferring = s.pool.driver.isTransferring(member)
+			isTransferring = s.pool.driver.isTransferring()
 		}
 	}()
 	control := &wire.RequestControl{Call: &wire.RequestControl_AuditFetch{AuditFetch: request}}

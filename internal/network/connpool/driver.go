@@ -1,65 +1,13 @@
 package connpool
 
 import (
-	"context"
-	"iter"
 	"time"
 
-	"github.com/rivenmoor/heptad/internal/core/hostapi"
 	"github.com/rivenmoor/heptad/internal/core/writeframe"
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 	"github.com/rivenmoor/heptad/internal/protocol/quorum"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
-
-// driver is all of a Pool that depends on the request path. Its methods are safe for concurrent use.
-//
-// An operation blocks until it completes or its context ends. It returns hostapi.ErrClosed if its session or the pool
-// is closed, which the driver checks under its mutex with Session.CheckOpen.
-//
-// A driver reports a later member list with Pool.members.Store under its mutex. Without the mutex, it calls
-// Pool.saveMembers after that, watchSet.handleHints for bound hints, and watchSet.forgetMember when a channel ends.
-type driver interface {
-	// openSession returns the value for Session.core.
-	openSession(credential membership.Credential) any
-	setCredential(session *Session, credential membership.Credential)
-	closeSession(session *Session)
-
-	// read returns the answer of a quorum (R3). It returns ErrNoQuorum with DescribeContextEnd when ctx ends.
-	read(ctx context.Context, request readRequest) (encodedResult, error)
-	// readAll starts all reads in one step, so that they can share a request. It returns
-	// once every read has a result or an error, which is ErrNoQuorum for those that the end of ctx has canceled.
-	readAll(ctx context.Context, requests []readRequest) []readOutcome
-	// write returns the errors that Session.Write documents.
-	write(ctx context.Context, session *Session, request writeRequest) (WriteOutcome, error)
-	// probe reads the head from every member. It returns hostapi.ErrProbeUnsettled when ctx ends.
-	probe(ctx context.Context, session *Session) (probeResult, error)
-
-	// callMember sends control.Call to one member once, and fills in the session's number. Without a call it only
-	// proves the session. session is nil for an issuer check. The error is a hostapi.RefusalError, the reason why the
-	// member is unreachable, or DescribeContextEnd.
-	callMember(ctx context.Context, session *Session, member int, control *wire.RequestControl) memberReply
-	// checkWatches sends check to each voter once, and yields the replies until ctx ends. The loop must not block.
-	checkWatches(ctx context.Context, members *membership.MemberList, check *wire.WatchCheck) iter.Seq[memberReply]
-	// subscribe asks every member for hints, also after a reconnect or a renewal, until unsubscribe or closeSession.
-	subscribe(subscriptions []subscription)
-	unsubscribe(subscriptions []subscription)
-
-	// hasReadInTransit is Pool.HasReadInTransit.
-	hasReadInTransit(waitStartTime time.Time) bool
-	// hasQueuedFirstReads is host.Host.HasQueuedFirstReads.
-	hasQueuedFirstReads(maxAge time.Duration) bool
-	// isTransferring reports that parts of a long message from or to member are in transit.
-	isTransferring(member int) bool
-	// describeMembers explains a lack of answers, for an error message.
-	describeMembers() string
-	decodeEpoch(encoded []byte) (*membership.Epoch, error)
-	getStatistics() hostapi.Statistics
-	getMemberCounters() []hostapi.MemberCounters
-	closeConnections()
-	// close fails all operations, and calls Pool.cancel under the driver's mutex.
-	close()
-}
 
 // readRequest has either a query or watchReads.
 type readRequest struct {
@@ -74,7 +22,7 @@ type readRequest struct {
 	isBackground bool
 	// startsWatch is host.Read.StartsWatch.
 	startsWatch bool
-	// subscription, if set, is made as by driver.subscribe, in the same request if the path allows.
+	// subscription, if set, is made as by driver.subscribe, in the same request.
 	subscription *subscription
 }
 

@@ -11,16 +11,22 @@ import (
 	"github.com/rivenmoor/heptad/internal/protocol/membership"
 )
 
-// exchangeDriver is the driver on package host, whose requests are independent.
-type exchangeDriver struct {
+// driver runs a host.Host on real connections. Its methods are safe for concurrent use.
+//
+// An operation blocks until it completes or its context ends. It returns hostapi.ErrClosed if its session or the pool
+// is closed, which the driver checks under its mutex with Session.CheckOpen.
+//
+// It reports a later member list with Pool.members.Store under its mutex. Without the mutex, it calls
+// Pool.saveMembers after that, watchSet.handleHints for bound hints, and watchSet.forgetMember when a channel ends.
+type driver struct {
 	hostLock
 	core *host.Host
 	// dueSinks have messages to write, or are to be closed.
 	dueSinks []*gatewaySink
 }
 
-func newExchangeDriver(pool *Pool) *exchangeDriver {
-	d := &exchangeDriver{}
+func newDriver(pool *Pool) *driver {
+	d := &driver{}
 	config := host.Config{
 		ClusterID: pool.config.ClusterID, Members: pool.config.Members, Driver: d,
 		HostKey:      signature.NewEd25519Signer(signature.GenerateKey(rand.Reader)),
@@ -35,7 +41,7 @@ func newExchangeDriver(pool *Pool) *exchangeDriver {
 var hostEffects = sync.Pool{New: func() any { return &host.Effects{} }}
 
 // applyEffects is unlockHost. It carries out the slow effects without the mutex.
-func (d *exchangeDriver) applyEffects(now time.Time) {
+func (d *driver) applyEffects(now time.Time) {
 	effects := hostEffects.Get().(*host.Effects)
 	defer hostEffects.Put(effects)
 	d.hasDeferredStarts.Store(false)
@@ -72,20 +78,21 @@ func (d *exchangeDriver) applyEffects(now time.Time) {
 }
 
 // changeCore runs change under the mutex, and carries out its effects.
-func (d *exchangeDriver) changeCore(change func(now time.Time)) {
+func (d *driver) changeCore(change func(now time.Time)) {
 	now := d.lockHost()
 	defer d.unlockHost(now)
 	change(now)
 }
 
 // queryCore runs query, which has no effects, under the mutex.
-func queryCore[Result any](d *exchangeDriver, query func() Result) Result {
+func queryCore[Result any](d *driver, query func() Result) Result {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return query()
 }
 
-func (d *exchangeDriver) close() {
+// close fails all operations, and calls Pool.cancel under the driver's mutex.
+func (d *driver) close() {
 	d.changeCore(func(now time.Time) {
 		d.core.Close(now)
 		for _, sink := range d.dueSinks { // The end of the lifetime would discard the last request.
@@ -95,55 +102,61 @@ func (d *exchangeDriver) close() {
 	})
 }
 
-func (d *exchangeDriver) closeConnections() { d.changeCore(d.core.CloseConnections) }
+func (d *driver) closeConnections() { d.changeCore(d.core.CloseConnections) }
 
-func (d *exchangeDriver) getStatistics() hostapi.Statistics {
+func (d *driver) getStatistics() hostapi.Statistics {
 	return queryCore(d, d.core.GetStatistics)
 }
 
-func (d *exchangeDriver) getMemberCounters() []hostapi.MemberCounters {
+func (d *driver) getMemberCounters() []hostapi.MemberCounters {
 	return queryCore(d, d.core.GetMemberCounters)
 }
 
-func (d *exchangeDriver) describeMembers() string { return queryCore(d, d.core.DescribeMembers) }
+// describeMembers explains a lack of answers, for an error message.
+func (d *driver) describeMembers() string { return queryCore(d, d.core.DescribeMembers) }
 
-func (d *exchangeDriver) decodeEpoch(encoded []byte) (*membership.Epoch, error) {
+func (d *driver) decodeEpoch(encoded []byte) (*membership.Epoch, error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.core.DecodeEpoch(encoded)
 }
 
-func (d *exchangeDriver) hasReadInTransit(waitStartTime time.Time) bool {
+// hasReadInTransit is Pool.HasReadInTransit.
+func (d *driver) hasReadInTransit(waitStartTime time.Time) bool {
 	return queryCore(d, func() bool { return d.core.HasTransfer(time.Now(), waitStartTime) })
 }
 
-func (d *exchangeDriver) hasQueuedFirstReads(maxAge time.Duration) bool {
+// hasQueuedFirstReads is host.Host.HasQueuedFirstReads.
+func (d *driver) hasQueuedFirstReads(maxAge time.Duration) bool {
 	return queryCore(d, func() bool { return d.core.HasQueuedFirstReads(time.Now(), maxAge) })
 }
 
-func (d *exchangeDriver) isTransferring(int) bool { return d.hasReadInTransit(time.Now()) }
+// isTransferring reports that parts of a long result are in transit.
+func (d *driver) isTransferring() bool { return d.hasReadInTransit(time.Now()) }
 
 // getHostSession returns nil for a nil session.
 func getHostSession(session *Session) *host.Session {
 	if session == nil {
 		return nil
 	}
-	return session.core.(*host.Session)
+	return session.core
 }
 
-func (d *exchangeDriver) openSession(credential membership.Credential) any {
+// openSession returns the value for Session.core.
+func (d *driver) openSession(credential membership.Credential) *host.Session {
 	return queryCore(d, func() *host.Session { return d.core.NewSession(credential) })
 }
 
-func (d *exchangeDriver) setCredential(session *Session, credential membership.Credential) {
+func (d *driver) setCredential(session *Session, credential membership.Credential) {
 	d.changeCore(func(now time.Time) { d.core.SetCredential(now, getHostSession(session), credential) })
 }
 
-func (d *exchangeDriver) closeSession(session *Session) {
+func (d *driver) closeSession(session *Session) {
 	d.changeCore(func(now time.Time) { d.core.CloseSession(now, getHostSession(session)) })
 }
 
-func (d *exchangeDriver) subscribe(subscriptions []subscription) {
+// subscribe asks every member for hints, also after a reconnect or a renewal, until unsubscribe or closeSession.
+func (d *driver) subscribe(subscriptions []subscription) {
 	d.changeCore(func(now time.Time) {
 		for index := 0; index < len(subscriptions) && d.lifetime.Err() == nil; index++ {
 			d.core.Subscribe(now, convertHostSubscription(subscriptions[index]))
@@ -158,7 +171,7 @@ func convertHostSubscription(added subscription) host.Subscription {
 	}
 }
 
-func (d *exchangeDriver) unsubscribe(subscriptions []subscription) {
+func (d *driver) unsubscribe(subscriptions []subscription) {
 	d.changeCore(func(time.Time) {
 		for _, ended := range subscriptions {
 			d.core.Unsubscribe(ended.id)

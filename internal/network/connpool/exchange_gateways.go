@@ -22,7 +22,7 @@ const (
 
 // gatewaySink implements exchange.Sink. It queues under the driver's mutex, and writes once that is released.
 type gatewaySink struct {
-	driver *exchangeDriver
+	driver *driver
 	conn   *transport.Conn
 	// message avoids an allocation.
 	message  transport.Encoded
@@ -61,7 +61,7 @@ func (s *gatewaySink) flush() {
 }
 
 // DialGateway implements host.Driver. It runs under the mutex.
-func (d *exchangeDriver) DialGateway(connection *host.Connection) {
+func (d *driver) DialGateway(connection *host.Connection) {
 	ctx, cancel := context.WithCancel(d.lifetime)
 	connection.Cancel = cancel
 	d.startGoroutine(func() {
@@ -74,14 +74,14 @@ func (d *exchangeDriver) DialGateway(connection *host.Connection) {
 	})
 }
 
-func (d *exchangeDriver) countUntrustedServer(handshakeErr error) {
+func (d *driver) countUntrustedServer(handshakeErr error) {
 	if isUntrustedServer(handshakeErr) {
 		d.core.RecordUntrustedServer()
 	}
 }
 
 // serveGateway returns why the connection failed or ended.
-func (d *exchangeDriver) serveGateway(ctx context.Context, connection *host.Connection) error {
+func (d *driver) serveGateway(ctx context.Context, connection *host.Connection) error {
 	conn, err := d.connectGateway(ctx, connection.Members, connection.Member, connection.Index, connection.IsNewHost)
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (d *exchangeDriver) serveGateway(ctx context.Context, connection *host.Conn
 }
 
 // StartHandshake implements host.Driver. It runs under the mutex.
-func (d *exchangeDriver) StartHandshake(handshake *host.Handshake) channel.Pipe {
+func (d *driver) StartHandshake(handshake *host.Handshake) channel.Pipe {
 	send := func(_ time.Time, sent []byte) { d.core.SendHandshake(handshake, sent) }
 	end := func(now time.Time, exporter channel.Exporter, err error) {
 		d.countUntrustedServer(err)

@@ -16,7 +16,7 @@ import (
 var hostReads = sync.Pool{New: func() any { return &host.Read{} }}
 
 // startRead requires the mutex. read has only its CallerDeadline, because a context's methods are the caller's code.
-func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read, request *readRequest) {
+func (d *driver) startRead(now time.Time, owner *waiter, read *host.Read, request *readRequest) {
 	message := &read.Message
 	message.Query, message.ThroughSequence, message.WatchReads = request.query, request.throughSequence, request.watchReads
 	for _, session := range request.watchSessions {
@@ -33,7 +33,7 @@ func (d *exchangeDriver) startRead(now time.Time, owner *waiter, read *host.Read
 }
 
 // cancelRead requires the mutex.
-func (d *exchangeDriver) cancelRead(ctx context.Context, read *host.Read) error {
+func (d *driver) cancelRead(ctx context.Context, read *host.Read) error {
 	d.core.Cancel(&read.Operation)
 	return fmt.Errorf("%w: %w (%s)", ErrNoQuorum, DescribeContextEnd(ctx), d.core.DescribeMembers())
 }
@@ -42,7 +42,8 @@ func getEncodedResult(read *host.Read) encodedResult {
 	return encodedResult{encoded: read.Result, lastChange: read.LastChange, epoch: read.Epoch}
 }
 
-func (d *exchangeDriver) read(ctx context.Context, request readRequest) (encodedResult, error) {
+// read returns the answer of a quorum (R3). It returns ErrNoQuorum with DescribeContextEnd when ctx ends.
+func (d *driver) read(ctx context.Context, request readRequest) (encodedResult, error) {
 	read, owner := hostReads.Get().(*host.Read), acquireWaiter(ctx)
 	defer func() {
 		*read = host.Read{}
@@ -61,7 +62,9 @@ func (d *exchangeDriver) read(ctx context.Context, request readRequest) (encoded
 	return getEncodedResult(read), read.Err
 }
 
-func (d *exchangeDriver) readAll(ctx context.Context, requests []readRequest) []readOutcome {
+// readAll starts all reads in one step, so that they can share a request. It returns
+// once every read has a result or an error, which is ErrNoQuorum for those that the end of ctx has canceled.
+func (d *driver) readAll(ctx context.Context, requests []readRequest) []readOutcome {
 	reads, outcomes, owner := make([]host.Read, len(requests)), make([]readOutcome, len(requests)), acquireWaiter(ctx)
 	defer owner.release()
 	owner.pendingCount = 0
@@ -98,7 +101,7 @@ func (d *exchangeDriver) readAll(ctx context.Context, requests []readRequest) []
 
 // runOperation calls start under the mutex, and returns the operation's error. If the owner's context ends first, it
 // cancels the operation and returns the result of describeEnd.
-func (d *exchangeDriver) runOperation(
+func (d *driver) runOperation(
 	owner *waiter, session *Session, operation *host.Operation, start func(time.Time), describeEnd func() error,
 ) error {
 	operation.Owner = owner
@@ -116,7 +119,8 @@ func (d *exchangeDriver) runOperation(
 	return operation.Err
 }
 
-func (d *exchangeDriver) write(ctx context.Context, session *Session, request writeRequest) (WriteOutcome, error) {
+// write returns the errors that Session.Write documents.
+func (d *driver) write(ctx context.Context, session *Session, request writeRequest) (WriteOutcome, error) {
 	write, owner := &host.Write{Write: request.buildWrite()}, acquireWaiter(ctx)
 	defer owner.release()
 	write.CallerDeadline, _ = ctx.Deadline()
@@ -135,7 +139,8 @@ func (d *exchangeDriver) write(ctx context.Context, session *Session, request wr
 	return WriteOutcome{}, err
 }
 
-func (d *exchangeDriver) probe(ctx context.Context, session *Session) (probeResult, error) {
+// probe reads the head from every member. It returns hostapi.ErrProbeUnsettled when ctx ends.
+func (d *driver) probe(ctx context.Context, session *Session) (probeResult, error) {
 	probe, owner := &host.Probe{}, acquireWaiter(ctx)
 	defer owner.release()
 	if err := d.runOperation(owner, session, &probe.Operation,
@@ -146,7 +151,10 @@ func (d *exchangeDriver) probe(ctx context.Context, session *Session) (probeResu
 	return probeResult{getEncodedResult(&probe.Read), probe.Answered, probe.Compared}, nil
 }
 
-func (d *exchangeDriver) callMember(
+// callMember sends control.Call to one member once, and fills in the session's number. Without a call it only
+// proves the session. session is nil for an issuer check. The error is a hostapi.RefusalError, the reason why the
+// member is unreachable, or DescribeContextEnd.
+func (d *driver) callMember(
 	ctx context.Context, session *Session, member int, control *wire.RequestControl,
 ) memberReply {
 	call, owner := &host.Call{Member: member}, acquireWaiter(ctx)
@@ -166,14 +174,15 @@ func getMemberReply(call *host.Call) memberReply {
 	return memberReply{member: call.Member, message: call.Reply, epoch: call.Epoch}
 }
 
-func (d *exchangeDriver) checkWatches(
+// checkWatches sends check to each voter once, and yields the replies until ctx ends. The loop must not block.
+func (d *driver) checkWatches(
 	ctx context.Context, members *membership.MemberList, check *wire.WatchCheck,
 ) iter.Seq[memberReply] {
 	return d.callVoters(ctx, members, &wire.RequestControl{WatchCheck: check})
 }
 
 // callVoters sends control, which needs no session, to all voters in one request. It yields the replies until ctx ends.
-func (d *exchangeDriver) callVoters(
+func (d *driver) callVoters(
 	ctx context.Context, members *membership.MemberList, control *wire.RequestControl,
 ) iter.Seq[memberReply] {
 	return func(yield func(memberReply) bool) {

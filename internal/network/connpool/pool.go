@@ -45,7 +45,7 @@ type Config struct {
 // Pool is one host's channels, one per member, and its connections to gateways. It is safe for concurrent use.
 type Pool struct {
 	config  Config
-	driver  driver
+	driver  *driver
 	members atomic.Pointer[membership.MemberList]
 	watches watchSet
 	rewind  rewindTracker
@@ -70,7 +70,7 @@ func NewPool(config Config) *Pool {
 	pool.watches.initialize(pool)
 	pool.lifetime, pool.cancel = context.WithCancel(context.Background())
 	pool.members.Store(config.Members)
-	pool.driver = newExchangeDriver(pool)
+	pool.driver = newDriver(pool)
 	return pool
 }
 

@@ -13,9 +13,8 @@ import (
 
 // Session is one identity on a Pool. It is safe for concurrent use.
 type Session struct {
-	pool *Pool
-	// core is the session of the driver's core.
-	core       any
+	pool       *Pool
+	core       *host.Session
 	credential atomic.Pointer[membership.Credential]
 	// watchSet.mutex guards watches.
 	watches  watcher.Session

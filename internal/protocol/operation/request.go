@@ -113,16 +113,6 @@ func (u UnverifiedRequest) VerifySignatures(verifier *signature.Verifier) error 
 	return nil
 }
 
-// PeekSignerChain returns the chain of an encoded request, or nil. It verifies nothing.
-func PeekSignerChain(encoded []byte) *wire.CertificateChain {
-	var message wire.Request
-	var body wire.RequestBody
-	if wire.DecodeBounded(encoded, &message) != nil || decodeBody(message.Body, &body, rules.Current) != nil {
-		return nil
-	}
-	return body.SignerChain
-}
-
 // DecodedRequest holds a request, or the reason why it is invalid.
 type DecodedRequest struct {
 	Request *Request
