@@ -32,9 +32,7 @@ func TestOperationThatCompletesAtItsStartLeavesNoCompletionBehind(t *testing.T) 
 	require.EqualValues(t, 1, driver.wokenCount.Load())
 }
 
-func (d *hostLock) getHostLock() *hostLock { return d }
-
 // getHostLock returns the lock that the pool's driver embeds.
 func getHostLock(pool *Pool) *hostLock {
-	return pool.driver.(interface{ getHostLock() *hostLock }).getHostLock()
+	return &pool.driver.hostLock
 }

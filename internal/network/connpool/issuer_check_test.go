@@ -18,7 +18,7 @@ import (
 // checkIssuerOnWarmHost runs a second issuer check under script, and returns the number of its requests.
 func checkIssuerOnWarmHost(t *testing.T, script replicatest.Script, members ...int) (requestCount uint64, err error) {
 	c := startMemoryCluster(t)
-	chain, driver := c.Companies[0].Issue(pki.RoleIssuer, "", time.Now()).Chain, c.pool.driver.(*driver)
+	chain, driver := c.Companies[0].Issue(pki.RoleIssuer, "", time.Now()).Chain, c.pool.driver
 	require.NoError(t, c.pool.CheckIssuer(t.Context(), chain))
 	synctest.Wait()
 	c.SetScript(script, members...)

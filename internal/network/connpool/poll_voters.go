@@ -27,7 +27,7 @@ func (p *Pool) askVoters(
 	ctx context.Context, members *membership.MemberList, control *wire.RequestControl,
 ) iter.Seq[memberReply] {
 	return func(yield func(memberReply) bool) {
-		if d, isExchange := p.driver.(*driver); isExchange && queryCore(d, d.core.HasChannelQuorum) {
+		if d := p.driver; queryCore(d, d.core.HasChannelQuorum) {
 			sharedContext, cancel := context.WithCancel(ctx)
 			defer cancel()
 			timeout, replyCount := time.AfterFunc(sharedCallTimeout, cancel), 0

@@ -50,10 +50,6 @@ func (r *replica) observeFrame(frame service.FinishedRequest) {
 
 // collectUsage reports each company of the member list, which bounds the label's values.
 func (c statusCollector) collectUsage(sink metricSink) {
-	driver, isResponder := c.path.(*responderDriver)
-	if !isResponder {
-		return
-	}
 	for company, member := range c.node.GetServingState().Members.Members {
 		addBytes := func(direction string, byteCount uint64) {
 			sink.addMetric(prometheus.CounterValue, "company_bytes_total", "Bytes on the links of a company's gateways.",
@@ -63,7 +59,7 @@ func (c statusCollector) collectUsage(sink metricSink) {
 			sink.addMetric(prometheus.CounterValue, "company_work_seconds_total", "Time spent on a company's requests.",
 				duration.Seconds(), prometheus.Labels{"company": member.Name, "executor": executor})
 		}
-		usage := driver.GetUsage(company)
+		usage := c.path.GetUsage(company)
 		addBytes("received", usage.ReceivedBytes)
 		addBytes("sent", usage.SentBytes)
 		addWork("loop", usage.LoopTime)

@@ -47,7 +47,7 @@ func TestM9WriteIsRefusedUntilProtocolVersionIsSwitched(t *testing.T) {
 	outsider := s.newClient("host", s.clients[0].keys...) // An error of one of s.clients would fail the simulation.
 	write := s.startWrite(outsider, s.buildTransaction(s.buildPut(0, nil)), nil, longDeadline)
 	waitUntil(t, s, func() bool { return write.IsDone })
-	require.ErrorIs(t, write.getError(), hostapi.ErrRefused)
+	require.ErrorIs(t, write.exchange.Err, hostapi.ErrRefused)
 	require.Nil(t, write.recordedResult, "M9 violated")
 
 	change := wire.Encode(&wire.ClusterChange{Kind: &wire.ClusterChange_ProtocolVersion{ProtocolVersion: 2}})
