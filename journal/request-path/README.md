@@ -81,3 +81,4 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2413-one-host-s-writes-stalled-for-43-s](2413-one-host-s-writes-stalled-for-43-s.md) | An open stall of one host's writes after an overload and a restart of all replicas |
 | [3060-a-quorum-of-busy-members](3060-a-quorum-of-busy-members.md) | Why streams had more throughput from 16 hosts, and what asking only q members gains and costs |
 | [3061-a-slow-source-and-cold-requests](3061-a-slow-source-and-cold-requests.md) | A company's late seconds were not its source; a gateway's prefetch; a replica's flat profile at full size |
+| [3000-deleting-streams](3000-deleting-streams.md) | What the deletion removed, the size of the request path, three failures under the race detector, and the upgrade by hand |
