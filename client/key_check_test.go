@@ -13,7 +13,8 @@ func TestS4CheckReturnsWhatAWriteNeedsForAnotherKey(t *testing.T) {
 	c := startCluster(t)
 	owner, writer := c.openOperator(0), c.openOperator(0)
 	var hasReadNamespace atomic.Bool
-	c.runBeforeReply(func(query *wire.Query) bool { return query.GetNamespace() != nil }, func() { hasReadNamespace.Store(true) })
+	isNamespaceQuery := func(query *wire.Query) bool { return query.GetNamespace() != nil }
+	c.runBeforeReply(isNamespaceQuery, func() { hasReadNamespace.Store(true) })
 	c.requirePut(owner, "installs the first key")
 	c.requirePut(writer, "verifies that key")
 	c.putUnderNewDataKey(owner, testKey)

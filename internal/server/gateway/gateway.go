@@ -46,7 +46,9 @@ type server struct {
 }
 
 // RunWith serves until ctx ends, and then returns nil. wrapSink replaces the sending half of every connection.
-func RunWith(ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrapSink gatewayloop.SinkWrapper) error {
+func RunWith(
+	ctx context.Context, settings *config.Gateway, logger *slog.Logger, wrapSink gatewayloop.SinkWrapper,
+) error {
 	files, err := loadFileSet(settings, logger)
 	if err != nil {
 		return err

@@ -285,7 +285,8 @@ func (s *Simulation) submitRead(read *Read, isExempt bool) {
 }
 
 func (s *Simulation) finishRead(read *Read) {
-	result, lastChange, epoch, err := read.exchange.Result, read.exchange.LastChange, read.exchange.Epoch, read.exchange.Err
+	attempt := read.exchange
+	result, lastChange, epoch, err := attempt.Result, attempt.LastChange, attempt.Epoch, attempt.Err
 	if err != nil {
 		s.tracef("%s fails: %v", read.name, err)
 		if errors.Is(err, hostapi.ErrOverloaded) && s.options.CPUCosts != (CPUCosts{}) {

@@ -126,7 +126,8 @@ func (s *Simulation) schedulePublication(owner *company) {
 		write := s.startWrite(owner.operator, &wire.Transaction{Operations: []*wire.Operation{step}}, nil, longDeadline)
 		write.onDone = func() {
 			if write.Result == nil || write.Result.Code != wire.Code_CODE_OK {
-				s.failf(RuleLiveness, "%s has result=%v and error=%v, expected CODE_OK", write.name, write.Result, write.exchange.Err)
+				s.failf(RuleLiveness, "%s has result=%v and error=%v, expected CODE_OK",
+					write.name, write.Result, write.exchange.Err)
 				return
 			}
 			s.handlePublication(owner)
