@@ -6,6 +6,9 @@
 tests had kept alive, which `deadcode -test` and the linter cannot see: the records and streams of `protocol/channel`, the tallies, rounds and selector of `protocol/quorum`,
 and the hints of data keys, which every execution still collected. About 25,000 lines went, tests included.
 
+**A bug that the fixture had hidden.** The tracker's tests ran with the round size of streams, 400 hosts. With the real 2,500, only 373 of 1,000 hosts with busy watches got the hint of a rare change
+within three rounds, because the same number also decided which keys are exempt from pacing. They are now two constants.
+
 **What stayed.** `wire.ClientMessage` and `ReplicaMessage` are never sent. About 40 test files script members in them through a translator.
 
 **Size.** Non-test lines, comments included:

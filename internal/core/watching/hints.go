@@ -15,9 +15,10 @@ const (
 	// delayed. So those share about 3,000 messages a second, down to one per quorum.MaxHintInterval each.
 	intervalPerDelayedSubscriber = 500 * time.Microsecond
 	hintBurstCount               = 2
-	// A change with more subscriptions than roundSubscriberCount is hinted to that many hosts per round, because
-	// their reads would otherwise delay all others. 10,000 hosts take 80 ms.
-	roundSubscriberCount = 2500
+	// A topic with more than maxPacedSubscriptionCount subscriptions is widely watched. Its change is hinted to
+	// roundSubscriberCount hosts per round, because their reads would otherwise delay all others. 10,000 take 80 ms.
+	maxPacedSubscriptionCount = 400
+	roundSubscriberCount      = 2500
 )
 
 // RunRound queues the hints that are due, and reports whether another round must follow without a request.

@@ -134,7 +134,7 @@ func (t *Tracker) markPending(index uint32) {
 	entry := t.subscriptions.get(index)
 	t.setHintState(index, hintPending)
 	t.setRecent(index, true)
-	owner, isSpread := t.getOwner(entry), int(t.topics.get(entry.topic).subscriptionCount) > roundSubscriberCount
+	owner, isSpread := t.getOwner(entry), int(t.topics.get(entry.topic).subscriptionCount) > maxPacedSubscriptionCount
 	if owner.isSpread = isSpread || (owner.isSpread && owner.isWaiting); !owner.isWaiting {
 		owner.isWaiting, t.waitingSubscribers = true, append(t.waitingSubscribers, owner)
 	}
