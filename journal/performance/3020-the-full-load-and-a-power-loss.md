@@ -54,3 +54,7 @@ In second 239, the six machines with site A's replicas, gateways and issuers los
 | **Their return** | **For 10 s, 37 to 70% of the other companies' reads were on time.** The largest company's two gateways served 2,000 to 3,000 requests a second for 35 s, and refused over 11,000 |
 
 A replica that catches up did more harm than one that is down. The largest company's refused 7,400 reads a second only after 600 ms, held 3,500 until their timeout, and resumed 5,900 sessions a second. Gateways refused 90% of the requests for sessions.
+
+## A second run
+
+Gateways now have more loops, windows shrink more slowly, and failed reads are repeated less. What do those changes give in `steady` and `mass_rotation`, and what do a site's loss and return cost at the full load?
