@@ -12,8 +12,13 @@ import (
 // WrongWatchValue is a value that a watcher obtained for a change, and that is older or belongs to another version.
 const WrongWatchValue ViolationKind = "wrong_watch_value"
 
-// putRetention is how long after its receipt a put is kept for watchers that have not yet been reported.
-const putRetention = 30 * time.Second
+const (
+	// putRetention, less up to discardInterval, is how long after its receipt a put is kept for watchers that have not
+	// yet been reported. In an overload, WatchSecret can return its first value a minute after it has read that.
+	putRetention = 4 * time.Minute
+	// discardInterval is the time between the passes over all retained puts.
+	discardInterval = 30 * time.Second
+)
 
 // savedPut is a put whose version and position are known.
 type savedPut struct {
@@ -21,6 +26,8 @@ type savedPut struct {
 	position         history.Position
 	// returnNs is when the writer had its receipt, or zero if it got none.
 	returnNs int64
+	// revealNs is when a watcher received a put without a receipt.
+	revealNs int64
 }
 
 type watcherState struct {
@@ -53,6 +60,7 @@ type WatchStream struct {
 	watchers            map[uint64]*watcherState
 	// pendingEvents are those at or after the horizon, whose writes may be in later parts.
 	pendingEvents []history.WatchEvent
+	lastDiscardNs int64
 
 	Violations                  Violations
 	WatcherCount, DeliveryCount int
@@ -73,7 +81,7 @@ func (s *WatchStream) AddSegment(segment *history.Segment) {
 		switch put := &segment.Operations[index]; {
 		case put.Kind != history.Put:
 		case put.Outcome == history.OK:
-			s.insertPut(put.Key, savedPut{put.Version, put.WriteID, put.Position, put.ReturnNs})
+			s.insertPut(put.Key, savedPut{put.Version, put.WriteID, put.Position, put.ReturnNs, 0})
 		case put.Outcome == history.Unknown:
 			s.keyByUnknownWriteID[put.WriteID] = put.Key
 			s.unmatchedCountByKey[put.Key]++
@@ -92,7 +100,10 @@ func (s *WatchStream) AddSegment(segment *history.Segment) {
 	if segment.HorizonNs == history.FinalHorizonNs && len(s.watchers) > 0 {
 		s.Violations.Add(IncompleteCheck, "the history lacks the end of %d watchers", len(s.watchers))
 	}
-	s.discardPuts(horizonNs - putRetention.Nanoseconds())
+	if horizonNs-s.lastDiscardNs >= discardInterval.Nanoseconds() {
+		s.lastDiscardNs = horizonNs
+		s.discardPuts(horizonNs - (putRetention - discardInterval).Nanoseconds())
+	}
 }
 
 func (s *WatchStream) findPut(key uint32, version uint64) (index int, isFound bool) {
@@ -134,7 +145,7 @@ func (s *WatchStream) discardPuts(timeNs int64) {
 			earliest = history.GetBlockEnd(math.MaxUint64)
 		}
 		s.putsByKey[key] = slices.DeleteFunc(puts, func(put savedPut) bool {
-			return put.returnNs < timeNs && put.position.Compare(earliest) <= 0
+			return max(put.returnNs, put.revealNs) < timeNs && put.position.Compare(earliest) <= 0
 		})
 		if len(s.putsByKey[key]) == 0 {
 			delete(s.putsByKey, key)
@@ -152,6 +163,7 @@ func (s *WatchStream) checkEvent(event history.WatchEvent) {
 	case history.WatchStarted:
 		s.watchers[event.WatcherID] = &watcherState{origin: event.Origin, key: event.Key, position: event.Position}
 		s.WatcherCount++
+		s.checkStart(s.watchers[event.WatcherID], event)
 	case history.WatchValueChanged:
 		s.skipReplacedPuts(watcher, event)
 		fallthrough
@@ -164,6 +176,16 @@ func (s *WatchStream) checkEvent(event history.WatchEvent) {
 		delete(s.watchers, event.WatcherID)
 	default:
 		s.Violations.Add(PhantomChange, "%+v is of another key, or of a kind that no write causes", event)
+	}
+}
+
+// checkStart verifies that a first value reflects every put that was saved before the watcher's call.
+func (s *WatchStream) checkStart(watcher *watcherState, start history.WatchEvent) {
+	for _, put := range s.listPutsAfter(watcher) {
+		if savedNs := max(put.returnNs, put.revealNs); savedNs+s.clockError.Nanoseconds() < start.CallNs {
+			s.Violations.Add(WrongWatchValue, "%+v omits the put at %v, which preceded its call", start, put.position)
+			return
+		}
 	}
 }
 
@@ -213,7 +235,7 @@ func (s *WatchStream) inferPut(key uint32, change history.WatchEvent) {
 		return
 	}
 	s.unmatchedCountByKey[key]--
-	s.insertPut(key, savedPut{version: change.Version, position: change.Position})
+	s.insertPut(key, savedPut{version: change.Version, position: change.Position, revealNs: change.TimeNs})
 }
 
 func (s *WatchStream) checkValue(key uint32, change history.WatchEvent) {

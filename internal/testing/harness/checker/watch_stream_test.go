@@ -77,6 +77,24 @@ func TestWatchStreamFindsEachViolation(t *testing.T) {
 	}
 }
 
+func TestFirstValueMayBeOldOnlyIfItsCallIs(t *testing.T) {
+	const startNs = int64(time.Minute)
+	for _, outcome := range []history.Outcome{history.OK, history.Unknown} {
+		for callNs, expected := range map[int64]ViolationKind{1: "", startNs - 1: WrongWatchValue} {
+			put, change := buildWatchedPut(1)
+			put.Outcome = outcome
+			stream := NewWatchStream(0, func(WatchDelivery) {})
+			stream.AddSegment(&history.Segment{
+				HorizonNs: startNs, Operations: []history.Operation{put}, WatchEvents: []history.WatchEvent{{}, change},
+			})
+			change.Kind, change.WatcherID, change.TimeNs = history.WatchValueChanged, 1, startNs+1
+			start := history.WatchEvent{WatcherID: 1, TimeNs: startNs, CallNs: callNs}
+			stream.AddSegment(&history.Segment{HorizonNs: startNs + 2, WatchEvents: []history.WatchEvent{start, change}})
+			require.Equal(t, expected, append(stream.Violations, Violation{})[0].Kind, "outcome=%v", outcome)
+		}
+	}
+}
+
 func TestStreamsDoNotGrowWithTheHistoryAfterAnUnknownPut(t *testing.T) {
 	const putCount = 1000
 	deliveryCount := 0

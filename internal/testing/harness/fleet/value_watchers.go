@@ -14,12 +14,14 @@ type valueFollower struct {
 	process *process
 	ctx     context.Context
 	watch   *client.SecretWatcher
+	callNs  int64
 	// onEnd is called once the end is recorded.
 	onEnd func()
 }
 
 func (f *valueFollower) start(session *client.Session) {
 	if !f.process.retryWatchStep(f.ctx, func() (err error) {
+		f.callNs = f.process.recorder.readClockNs()
 		f.watch, err = session.WatchSecret(f.ctx, f.process.plan.buildKeyName(f.key))
 		return err
 	}) {
@@ -52,7 +54,7 @@ func (f *valueFollower) handleResult(secret client.Secret, err error) {
 		Version: secret.Version, ValueVersion: secret.Version,
 	}
 	if position == nil {
-		event.Kind = history.WatchStarted
+		event.Kind, event.CallNs = history.WatchStarted, f.callNs
 	}
 	writeID, isValid := p.plan.dataset.IdentifyValue(secret.Value)
 	event.ValueWriteID = writeID

@@ -66,7 +66,9 @@ type WatchEvent struct {
 	Key       uint32
 	WatcherID uint64
 	// TimeNs is a Unix time. For a change, it is when the watcher had the value.
-	TimeNs   int64
+	TimeNs int64
+	// CallNs is the Unix time of the call of WatchSecret, or zero for another watcher.
+	CallNs   int64
 	Position Position
 	Version  uint64
 	// ValueVersion and ValueWriteID identify the value that the watcher obtained for a change.
