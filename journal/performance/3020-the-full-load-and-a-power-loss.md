@@ -58,3 +58,29 @@ A replica that catches up did more harm than one that is down. The largest compa
 ## A second run
 
 Gateways now have more loops, windows shrink more slowly, and failed reads are repeated less. What do those changes give in `steady` and `mass_rotation`, and what do a site's loss and return cost at the full load?
+
+The build was 7d21a495. It ran once, for 345 s, on 39 machines with 284 cores, each limited to 1 Gbit/s. I stopped a first set-up after a minute, to include one more commit.
+**The hypervisor withheld 19 to 32 cores:** in `steady`, 42% of one replica's machine, 26% of the primary's, and 43 to 53% of three generators'. With site A lost, every quorum needed that replica.
+
+| Phase | Seconds | Reads on time, all / worst company, % | Worst share | Read p50 / p99, ms | Write |
+|---|---|---|---|---|---|
+| `steady` | 100 | 92.1 / 73.5 | 33.9 | 76 / 332 | 276 / 819 |
+| Site A is lost for 127 s, and returns | 185 | 56.5 / 34.3 | 10.8 | 126 / fails | 463 / fails |
+| `mass_rotation`, while it catches up | 60 | 42.8 / 27.4 | 0 | 173 / fails | fails |
+
+So this run says little about the changes. It shows one thing that steal does not explain: **after the site's return, almost no write of any company was on time for the remaining 110 s.**
+The healthy replicas' reads waited 1 to 14 ms, but their tunnels were full, at 40,000 packets a second each way. The votes took 190 to 550 ms, and a gateway asked members again up to 20,000 times a second instead of 1,000.
+The two returning replicas received 570 Mbit/s, and had not caught up when the load ended.
+
+### Four violations that were the checker's
+
+The checker reported three changes that no write explained, one of them also as a wrong value. I took the three keys' operations from the history. Times are seconds of the run.
+
+| The watcher's creation | The put | Its first value, without that put | The put's value |
+|---|---|---|---|
+| 143.2 | Confirmed at 182.7 | 214.3 | 214.4 |
+| 186.1 | Sent at 203.8; unknown outcome | 223.6 | 223.8 |
+| 209.0 | Sent at 246.4; unknown outcome | 254.0 | 257.7 |
+
+Each call preceded the put, so its first value was valid, although it was up to 32 s old when the overloaded host returned it. But the checker learns of a watcher only with that value, and had discarded the put: 30 s after its receipt, or at once if it had none.
+It now keeps puts for 3.5 minutes. It had not compared a first value with the time of its call at all, and now does. With the longer retention, that history of 20.6 million operations has no violation.
