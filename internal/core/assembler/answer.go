@@ -52,6 +52,7 @@ func (r *request) recordFirstAnswer(l *link, answer *wire.AnswerRow) {
 	switch answer.Rejection {
 	case wire.Rejection_REJECTION_NONE:
 		r.accepting.Add(member)
+		r.recordSequence(l, answer.Sequence)
 		networkDelay := r.estimateNetworkQueue(l, latency)
 		l.windows[r.class].tolerance = 0
 		if (r.class == smallReads || r.class == classWaiting) && networkDelay <= queueDelay+lateMargin {

@@ -50,6 +50,10 @@ type health struct {
 	agreementTime instant
 	// omissionEndTime is omissionPeriod after another member last had to replace it (Q5).
 	omissionEndTime instant
+	// sequence is that of its last answer to a read. While isLagging, it gets the next read at lagProbeTime (Q6).
+	sequence     uint64
+	isLagging    bool
+	lagProbeTime instant
 }
 
 func newHealth(now instant) health { return health{agreementTime: now} }
@@ -83,7 +87,7 @@ func (h *health) recordSource(now instant, hasDelivered bool) {
 	}
 }
 
-func (h *health) isSuspect() bool { return h.disagreement > 0.5 }
+func (h *health) isSuspect() bool { return h.disagreement > 0.5 || h.isLagging }
 
 // getSourceDistance puts a member last until it has answered.
 func (h *health) getSourceDistance() time.Duration {
@@ -98,8 +102,9 @@ type ranking struct {
 	refreshTime instant
 	// sources has the linked members, the best source of results first.
 	sources []int
-	// suspects mostly disagree with the quorum, and creditors are the members whose windows count.
-	suspects, creditors quorum.MemberSet
+	// suspects mostly disagree with the quorum or are laggards, and creditors are the members whose windows count.
+	suspects, laggards, creditors quorum.MemberSet
+	executedSequence              uint64
 	// These are of the farthest member that a quorum needs.
 	quorumLatency, quorumRoundTrip time.Duration
 	// timelyCount is how many of sources answer no later than the quorum.
@@ -116,7 +121,7 @@ func (g *Gateway) getRanking() *ranking {
 func (g *Gateway) refreshRanking() {
 	elapsed := g.now - g.ranking.refreshTime
 	decay := math.Exp2(-float64(elapsed) / float64(sourcePenaltyHalfLife))
-	result := ranking{refreshTime: g.now, sources: g.ranking.sources[:0]}
+	result := ranking{refreshTime: g.now, sources: g.ranking.sources[:0], executedSequence: g.estimateExecutedSequence()}
 	var latestAgreementTime instant
 	for member := range g.statistics.LinkedMembers.All() {
 		health := &g.links[member].health
@@ -141,7 +146,9 @@ func (g *Gateway) refreshRanking() {
 			result.quorumLatency = max(result.quorumLatency, health.latency)
 			result.quorumRoundTrip = max(result.quorumRoundTrip, health.roundTrip)
 		}
-		if latestAgreementTime-health.agreementTime <= creditPeriod {
+		if health.isLagging {
+			result.laggards.Add(member)
+		} else if latestAgreementTime-health.agreementTime <= creditPeriod {
 			result.creditors.Add(member)
 		}
 	}

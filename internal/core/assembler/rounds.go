@@ -40,7 +40,7 @@ type rounds struct {
 
 func (r *rounds) getUnanswered() quorum.MemberSet { return r.asked &^ r.answered }
 
-// start sends an admitted request to every member, so that a fault delays nothing. Q5 is the exception.
+// start sends an admitted request to every member, so that a fault delays nothing. Q5 and Q6 are the exceptions.
 func (r *request) start() {
 	g := r.gateway
 	ranking := g.getRanking()
@@ -60,6 +60,7 @@ func (r *request) start() {
 			reachable.Remove(member)
 		}
 	}
+	reachable &^= r.selectSkippedLaggards(reachable)
 	if r.kind != callRequest {
 		r.digest = exchange.ComputeRequestDigest(r.content)
 		r.source = r.selectFirstSource(reachable &^ r.avoided)
