@@ -47,3 +47,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [3101-batched-approle-logins](3101-batched-approle-logins.md) | Batches of checks and spends take logins from half of Vault's rate to 1.2 times |
 | [3102-mass-expiry-of-leases](3102-mass-expiry-of-leases.md) | PostgreSQL drops the users of a batch together, for a twentieth of the CPU time |
 | [3021-the-whole-consortium](3021-the-whole-consortium.md) | `consortium` at its full size, with every fault |
+| [2417-the-last-comparison-of-both-paths](2417-the-last-comparison-of-both-paths.md) | Independent requests serve more in an overload but later, and streams are deleted |

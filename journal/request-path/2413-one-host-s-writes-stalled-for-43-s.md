@@ -14,3 +14,5 @@ Meanwhile its reads succeeded, other hosts wrote, and two replicas gave stale re
 The stall ended 60 s after the recording had started, so a periodic event may have ended it. Both mechanisms belong to streams. Independent requests passed the one run that they had of this check, which does not show that they are free of it.
 
 **The test is unchanged.** Waiting for a shared frame before the revocation would make it pass, and would hide the stall. So it can fail again. This is known issue 196.
+
+**Later.** Streams were deleted, and both suspected mechanisms with them. A model tester then repeated the sequence 20 times without such a stall ([3150](../testing/3150-final-check-of-independent-requests.md)), so the row is gone. The cause was never confirmed.

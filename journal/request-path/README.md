@@ -82,3 +82,6 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [3060-a-quorum-of-busy-members](3060-a-quorum-of-busy-members.md) | Why streams had more throughput from 16 hosts, and what asking only q members gains and costs |
 | [3061-a-slow-source-and-cold-requests](3061-a-slow-source-and-cold-requests.md) | A company's late seconds were not its source; a gateway's prefetch; a replica's flat profile at full size |
 | [3000-deleting-streams](3000-deleting-streams.md) | What the deletion removed, the size of the request path, three failures under the race detector, and the upgrade by hand |
+| [2414-ending-an-overload-with-its-cause](2414-ending-an-overload-with-its-cause.md) | Failed reads are refused, and puts get a third of the members' time |
+| [2415-a-delay-that-is-no-queue](2415-a-delay-that-is-no-queue.md) | Why windows collapsed at full size, and a tolerance across sites |
+| [2416-a-member-that-lags](2416-a-member-that-lags.md) | A returning member's old answers overloaded the others, and kept it from catching up |
