@@ -45,8 +45,6 @@ type fleet struct {
 	// gets and puts are in the order of their start.
 	gets, puts                         []*timedRequest
 	fetchCount, checkedRevocationCount int
-	// lostRaceTimes has, for each host, when its puts have lost a race for the replacement of a data key.
-	lostRaceTimes map[*client][]time.Duration
 	// onTimeReadCount also covers key checks, fetches and the reads of watches.
 	onTimeReadCount int
 }
@@ -105,7 +103,6 @@ func startFleetWithOptions(t *testing.T, size fleetSize, options Options) *fleet
 	options.CPUCosts.Read = time.Second / time.Duration(size.capacity)
 	options.Gateways.IsPerCompany, options.Gateways.Tick = true, 2*time.Millisecond
 	f := &fleet{Simulation: startLinkedCluster(t, options), getRate: size.getRate}
-	f.lostRaceTimes = map[*client][]time.Duration{}
 	for _, owner := range f.companies {
 		f.addTenant(t, owner)
 	}
@@ -204,7 +201,6 @@ func (f *fleet) putKeys(writer *client, owner *tenant, onSaved func(), keys ...i
 			}
 			f.commitOperations(writer, func(result *wire.Result) {
 				if result.Code == wire.Code_CODE_STALE_DATA_KEY {
-					f.lostRaceTimes[writer] = append(f.lostRaceTimes[writer], f.now)
 					f.putKeys(writer, owner, onSaved, keys...)
 					return
 				} else if result.Code != wire.Code_CODE_OK {

@@ -181,19 +181,7 @@ func (f *fleet) testKilledGateway(t *testing.T) {
 	require.NoError(t, f.RunFor(writeLimit))
 	t.Logf("failover: %v", failover)
 	require.EqualValues(t, 1, failover.getOnTimeShare(), "F1 violated: a get that started after the kill was late")
-	for _, put := range failover.listPuts() {
-		// Puts that race to replace a data key after a revocation take one write each per loss, at any gateway.
-		startTime := put.startTime
-		for _, lossTime := range f.lostRaceTimes[put.sender.client] {
-			if lossTime > startTime && lossTime < put.endTime {
-				t.Logf("%s has lost a race after %s", put.sender.name, lossTime-startTime)
-				require.LessOrEqual(t, lossTime-startTime, writeLimit)
-				startTime = lossTime
-			}
-		}
-		require.NotZero(t, put.endTime)
-		require.LessOrEqual(t, put.endTime-startTime, writeLimit)
-	}
+	require.EqualValues(t, 1, getOnTimeShare(failover.listPuts(), writeLimit))
 	require.Equal(t, otherChangeCount, countOtherChanges(), "F1 violated: a host of another company has moved")
 	require.Equal(t, failover.start.handshakeCount, failover.end.handshakeCount, "Q1 violated: the failover cost state")
 }
