@@ -55,7 +55,9 @@ func (n *Node) serveBlocks(member int, request *wire.BlockRequest) {
 		if encoded == nil || !n.canServe(member) || next.Sequence > n.getServableSequence(member) {
 			return
 		}
-		n.sendServed(member, consensus.BuildBlockResponse(request, encoded))
+		// The whole block is charged, because a response with only some of its bodies has decoded all of it.
+		n.peers[member].servedBytes.ReserveN(n.clock.Now, max(len(encoded), minServedBytes))
+		n.outbox.Send(member, consensus.BuildBlockResponse(request, encoded))
 		next, byteCount = consensus.Reference{Sequence: next.Sequence - 1, Digest: parent}, byteCount+len(encoded)
 	}
 }
