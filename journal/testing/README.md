@@ -68,3 +68,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [3121-quick-tier-and-overlapping-steps](3121-quick-tier-and-overlapping-steps.md) | The quick tier took 15 minutes, and CI 28 |
 | [3122-bytes-and-work-per-company](3122-bytes-and-work-per-company.md) | Bytes and work per company |
 | [3150-final-check-of-independent-requests](3150-final-check-of-independent-requests.md) | A recorded check of shared results, omitted members and refusals beside Byzantine members, and the earlier reproductions |
+| [3170-review-after-the-deletion-of-streams](3170-review-after-the-deletion-of-streams.md) | Two known issues that went only with their tests, a loosened limit, and an undercharged response |

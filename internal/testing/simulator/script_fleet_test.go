@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 )
 
 // fleetCounters are totals since the start of a fleet.
@@ -131,6 +133,10 @@ func (f *fleet) testOverload(t *testing.T, normal fleetPhase) {
 	onset, lasting := f.runPhase(t, 2*time.Second), f.runPhase(t, 5*time.Second)
 	f.getRate = fleetNormalRate
 	t.Logf("onset: %v", onset)
+	knownbugtest.ExpectFailure(t, `is not greater than or equal to "2700"`, func(t require.TestingT) {
+		require.GreaterOrEqual(t, onset.getOnTimeRate(), 0.9*fleetCapacity)
+	})
+	require.Greater(t, onset.getOnTimeRate(), float64(fleetNormalRate), "F3 violated: the onset has cut the goodput")
 	f.requireRecovery(t)
 	t.Logf("lasting: %v", lasting)
 	require.GreaterOrEqual(t, lasting.getOnTimeRate(), 0.9*fleetCapacity, "F3 violated")
