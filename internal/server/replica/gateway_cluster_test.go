@@ -41,7 +41,12 @@ func TestQ1ChannelsOutlastTheirGateway(t *testing.T) {
 	c.useEmbeddedGateway(3)
 	c.requireRoundTrip("small")
 	c.requireRoundTrip(strings.Repeat("x", 1<<20))
-	handshakeCount := c.session.GetClient().GetStatistics().HandshakeCount
+	// A member that the gateway did not reach at first has no channel yet, and the later quorum needs it.
+	handshakeCount := uint64(len(c.replicas))
+	require.Eventually(t, func() bool {
+		_, err := c.session.GetStatus(c.ctx)
+		return err == nil && c.session.GetClient().GetStatistics().HandshakeCount == handshakeCount
+	}, time.Minute, 10*time.Millisecond)
 
 	require.NoError(t, c.replicas[3].stop())
 	c.requireRoundTrip("through another gateway")
