@@ -167,8 +167,7 @@ type evictionScope struct {
 
 // evictFor frees a part of a quota that holder has found full. It closes the channels of the group's revoked identities
 // if there are any, and otherwise what was least recently used. An identity with a quarter of the group's use, as one
-// at
-// its own limit has, evicts only its own. The caller holds no lock.
+// at its own limit has, evicts only its own. The caller holds no lock.
 func (s *Server) evictFor(holder *membership.Identity, needed resource, now time.Time) {
 	e, uptime := &s.eviction, s.getUptime(now)
 	e.mutex.Lock()
@@ -185,6 +184,9 @@ func (s *Server) evictFor(holder *membership.Identity, needed resource, now time
 	if s.closeRevokedChannels(channels) {
 		return
 	}
+	if needed == resourceSubscriptions { // A host checks its watches every few seconds, so an idle one has vanished.
+		channels = slices.DeleteFunc(channels, func(c *Channel) bool { return !c.hasSubscriber() })
+	}
 	ownChannels := slices.DeleteFunc(slices.Clone(channels), func(c *Channel) bool { return c.holder.ID != holder.ID })
 	useTimes, ownUseTimes := listUseTimes(channels, needed), listUseTimes(ownChannels, needed)
 	if len(ownUseTimes) > 0 && 4*len(ownUseTimes) >= len(useTimes) {
@@ -199,7 +201,7 @@ func (s *Server) evictFor(holder *membership.Identity, needed resource, now time
 	for _, c := range channels {
 		if needed == resourceSessions {
 			c.closeIdleSessions(cutoff)
-		} else if _, useTime := c.getState(); needed == resourceChannels && useTime <= cutoff {
+		} else if _, useTime := c.getState(); useTime <= cutoff {
 			c.close()
 		}
 	}
@@ -219,7 +221,7 @@ func (s *Server) closeRevokedChannels(channels []*Channel) (hasClosed bool) {
 func listUseTimes(channels []*Channel, listed resource) (useTimes []time.Duration) {
 	for _, c := range channels {
 		switch _, useTime := c.getState(); listed {
-		case resourceChannels:
+		case resourceChannels, resourceSubscriptions:
 			useTimes = append(useTimes, useTime)
 		case resourceSessions:
 			useTimes = c.appendSessionUseTimes(useTimes)

@@ -33,6 +33,12 @@ func (c *Channel) getSubscriber() *watching.Subscriber {
 	return c.subscriber
 }
 
+func (c *Channel) hasSubscriber() bool {
+	c.controlMutex.Lock()
+	defer c.controlMutex.Unlock()
+	return c.subscriber != nil
+}
+
 // updateSubscriptions applies one turn's share of the control's changes, and reports the first refusal to the host.
 func (r *request) updateSubscriptions(now time.Time) (isUnfinished bool) {
 	control, c := r.control, r.channel

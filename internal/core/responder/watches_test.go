@@ -2,6 +2,7 @@ package responder
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -130,4 +131,30 @@ func TestRenewedSessionTakesOverSubscriptionsUnderItsOwnIdentity(t *testing.T) {
 		f.changeKey()
 		require.Equal(t, isAuthorized, host.takeMessage(f.link, 0) != nil, name)
 	}
+}
+
+func TestFullQuotaEvictsTheSubscriptionsOfAVanishedHost(t *testing.T) {
+	f := newFixture(t)
+	hosts := f.connectWorkloads(8)
+	withoutWatches, watchers, moved := hosts[0], hosts[1:7], hosts[7]
+	isAccepted := func(host *testHost) bool {
+		return host.buildControl(classBulk, buildSubscription(1, 1)).exchangeRow().message.GetSubscriptionRefusal() == nil
+	}
+	for _, host := range watchers {
+		require.True(t, isAccepted(host))
+		f.advanceTime(time.Second)
+	}
+	quota := &f.server.accounts.Companies[0].Workloads.SubscriptionBytes
+	quota.Limit = quota.GetUsed()
+	require.False(t, isAccepted(moved))
+	require.False(t, isAccepted(moved), "a host that was in use was evicted")
+
+	f.advanceTime(minEvictionIdleTime)
+	require.True(t, watchers[0].hasSession())
+	require.False(t, isAccepted(moved))
+	require.True(t, isAccepted(moved))
+	for index, host := range watchers {
+		require.Equal(t, index != 1, host.hasSession(), "index=%d", index)
+	}
+	require.True(t, withoutWatches.hasSession())
 }
