@@ -174,6 +174,9 @@ func (h *Host) hasRoom(current *lane) bool {
 	}
 	queueDelay := current.duration - current.minDuration
 	spacing := max(minBatchSpacing, current.minDuration/time.Duration(limits.maxCount)) + queueDelay/2
+	if h.isThrottled(current) { // Its credit bounds the load, and a longer wait would make all that it sends late.
+		spacing = min(spacing, throttledLateAge/2)
+	}
 	return h.isDue(current.sendTime.Add(spacing))
 }
 
