@@ -85,3 +85,5 @@ Reads and writes, through relays and gateways. [The main index](../README.md) li
 | [2414-ending-an-overload-with-its-cause](2414-ending-an-overload-with-its-cause.md) | Failed reads are refused, and puts get a third of the members' time |
 | [2415-a-delay-that-is-no-queue](2415-a-delay-that-is-no-queue.md) | Why windows collapsed at full size, and a tolerance across sites |
 | [2416-a-member-that-lags](2416-a-member-that-lags.md) | A returning member's old answers overloaded the others, and kept it from catching up |
+| [2418-a-binding-that-was-never-replaced](2418-a-binding-that-was-never-replaced.md) | A host could not read through a member whose binding had failed once |
+| [2419-subscriptions-of-a-lost-site](2419-subscriptions-of-a-lost-site.md) | Vanished hosts kept a company's quota of subscriptions full for ten minutes |

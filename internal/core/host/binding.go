@@ -82,9 +82,17 @@ func (h *Host) handleBindings(member int, set *wire.BindingSet) {
 		}
 	}
 	c.boundKeys, c.bindingVersion = keys, uint16(set.Version)
-	if failure != nil { // A new channel gets the bindings again, which may be valid by then.
+	if failure != nil {
 		h.statistics.InvalidBindingCount++
-		state.lastErr = failure
+		state.lastErr, c.hasInvalidBinding = failure, true
+		h.replaceInvalidBinding(member)
+	}
+}
+
+// replaceInvalidBinding schedules a new channel if a binding has failed its check. The member sends none twice on one
+// channel, and it may be valid by then.
+func (h *Host) replaceInvalidBinding(member int) {
+	if h.channels.members[member].channel.hasInvalidBinding {
 		h.channels.suspect.Add(member)
 		h.scheduleRepair(member)
 	}

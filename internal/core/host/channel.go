@@ -65,7 +65,9 @@ type memberChannel struct {
 	// hostSignature is signed at its first use.
 	hostSignature  []byte
 	bindingVersion uint16
-	boundKeys      [wire.RetainedBindingCount]boundKey
+	// hasInvalidBinding is set once a binding has failed its check.
+	hasInvalidBinding bool
+	boundKeys         [wire.RetainedBindingCount]boundKey
 	// statement is the latest member list to which the member has sent the steps (R7).
 	statement quorum.MemberListStatement
 	// firstNumbers precedes the channel's requests. noticeNumbers tells a replayed notice from the latest.

@@ -178,9 +178,13 @@ func (h *Host) verifyTags(r *request, decision *wire.Decision, isWrite bool) (qu
 			h.statistics.ForgedRecordCount++
 		case !c.isBound(h.now):
 			state.lastErr = errUnbound
+			h.replaceInvalidBinding(member)
 		case !isWrite && !c.isBoundToVoter(h.now, epoch, member):
 			state.lastErr = quorum.ErrInactiveKey
 			h.statistics.InactiveKeyReplyCount++
+			h.replaceInvalidBinding(member)
+		case isWrite && c.hasInvalidBinding: // The earlier binding suffices for it, but may not for a read.
+			counted.Add(member)
 		default:
 			h.recordAnswer(member)
 			counted.Add(member)

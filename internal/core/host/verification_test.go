@@ -374,3 +374,22 @@ func TestF1LoadOnAnUnboundChannelDoesNotCount(t *testing.T) {
 	require.Positive(t, f.host.GetCounters().CopyCount)
 	require.Zero(t, f.getCurrentGateway(), "K3 violated: stolen channel keys have moved the host")
 }
+
+// A binding fails its check while the host's clock precedes its certificate. The member does not send it again.
+func TestF4InvalidBindingIsReplacedAlthoughTheEarlierOneCountsForWrites(t *testing.T) {
+	f := newFixture(t, localRoundTrips)
+	f.bindTo(time.Hour, false, 2)
+	f.requireSuccess(f.startGet(f.session))
+	f.runFor(time.Second)
+	f.stopMembers(5, 6)
+	f.bindTo(time.Hour, true, 2)
+	f.editNotices(func(message *wire.MemberMessage) {
+		if set := message.Bindings; set != nil {
+			message.Bindings = &wire.BindingSet{Version: set.Version, Bindings: []*wire.Binding{{}}, RetainsLast: true}
+		}
+	}, 2)
+	f.requireSuccess(f.startPut(f.session, testKey, "value"))
+	require.Positive(t, f.host.GetStatistics().InvalidBindingCount)
+	f.editNotices(nil, 2)
+	require.Less(t, f.requireSuccess(f.startGet(f.session)), 2*time.Second)
+}
