@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/rivenmoor/heptad/internal/core/node"
+	"github.com/rivenmoor/heptad/internal/testing/knownbugtest"
 	"github.com/rivenmoor/heptad/internal/wire"
 )
 
@@ -297,4 +298,13 @@ func TestWritesSucceedInSeedsWithAllOptions(t *testing.T) {
 	for _, seed := range []uint64{6161100459, 7000100654} {
 		require.Nil(t, RunSeed(DrawOptions(seed)).Failure, "seed=%d", seed)
 	}
+}
+
+// The company is removed and added again. Its replica then fetches the large blocks of 20 epochs a few at a time.
+func TestReturningCompanyCatchesUpThroughManyEpochsInTime(t *testing.T) {
+	t.Parallel()
+	failure := RunSeed(DrawOptions(8211208)).Failure
+	knownbugtest.ExpectFailure(t, `every correct replica to catch up and serve`, func(t require.TestingT) {
+		require.Nil(t, failure, "%v", failure)
+	})
 }
