@@ -48,3 +48,4 @@ Measurements of the whole system. [The main index](../README.md) lists the key d
 | [3102-mass-expiry-of-leases](3102-mass-expiry-of-leases.md) | PostgreSQL drops the users of a batch together, for a twentieth of the CPU time |
 | [3021-the-whole-consortium](3021-the-whole-consortium.md) | `consortium` at its full size, with every fault |
 | [2417-the-last-comparison-of-both-paths](2417-the-last-comparison-of-both-paths.md) | Independent requests serve more in an overload but later, and streams are deleted |
+| [3160-the-release-against-v0.5.0-on-loopback](3160-the-release-against-v0.5.0-on-loopback.md) | More throughput and 99.988% on time under faults, a slower CLI, and no loopback target met |
