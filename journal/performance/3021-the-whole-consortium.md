@@ -69,5 +69,45 @@ Gateways send 63% of the bytes between companies, because each asks every member
 | A slow disk at the primary; an equivocating one; a slow Byzantine one | Replaced after 2.3, 0.2 and 0.3 s. Three more view changes, in seconds 946, 1,021 and 1,070, replaced primaries without a fault of their own |
 | 10,000 writes a second | **An overload throughout:** 8,700 are executed, and gateways refuse 13,500 requests a second. The tunnels of the busiest gateways take 0.98 of their core, and replicas have 1.0 to 1.4 idle cores |
 
-**The refusals after the move were a quota.** A company may hold about 600,000 subscriptions. The largest has 404,000, and the lost site's channels kept theirs, so the quota was full halfway through the move, and the remaining watches polled.
-No counter names the quota. But all five replicas refused the same number, from the second that the arithmetic predicts until second 900, when the lost channels expired. So that also loaded `gray_failures`.
+**The replicas' refusals after the move were a quota.** A company may hold about 600,000 subscriptions. The largest has 404,000, and the lost site's channels kept theirs, so the quota was full halfway through the move, and the remaining watches polled.
+No counter names the quota. But all five replicas refused the same number, from the second that the arithmetic predicts until second 900, when the lost channels expired. I took that for the cause of the late requests too, and run 2 showed that it was not.
+
+## Run 2
+
+The build was 29f5a4dc, which evicts the subscriptions of vanished hosts, and the seed 6. It ran on new machines of the same sizes, and the hypervisor withheld 5 cores on average. For its first four minutes, a standby generator's idle machine checked run 1.
+
+**The worst share was 42.9%, for the second company's writes,** and 43.0 without the generators' lag. The checker found no violation in 127 million operations.
+
+| Phase | Worst share | All reads | All writes | Read p50 / p90 / p99, ms | Write | A replica's cores |
+|---|---|---|---|---|---|---|
+| `steady` | 97.0 | 98.8 | 97.8 | 52 / 75 / 161 | 172 / 234 / 393 | 3.4 |
+| `read_burst` | 79.7 | 94.5 | 91.7 | 72 / 120 / 329 | 219 / 291 / 450 | 4.3 |
+| `login_burst` | 95.3 | 99.6 | 98.8 | 54 / 83 / 121 | 184 / 248 / 304 | 4.0 |
+| `site_loss` | 49.9 | 67.9 | 55.4 | 85 / fails / fails | 269 / fails / fails | 2.9 |
+| `gray_failures` | 80.9 | 93.6 | 88.3 | 55 / 109 / fails | 199 / 318 / fails | 3.3 |
+| `byzantine` | 84.1 | 96.0 | 90.0 | 59 / 102 / 587 | 210 / 301 / 639 | 4.0 |
+| `mass_rotation` | 22.0 | 83.5 | 36.6 | 80 / 4,714 / fails | 339 / fails / fails | 4.6 |
+| All | 42.9 | 85.3 | 52.2 | 70 / 361 / fails | 292 / fails / fails | |
+
+7.6% of the reads and 12.6% of the writes failed. The machines' time in `steady` was divided as in run 1. A company sent 270 Mbit/s to the others on average, and the largest 596.
+
+- **`steady` is better, probably because of the machines.** The largest company's generators lost 1% of their cores, and its hosts were spread evenly over its two gateways. Second 91 alone has 27% of the late reads: it follows a revocation, and three replicas ended a collection in it or the next.
+- **No replica refused a subscription, and `site_loss` was no better.** From second 390 to 450, without steal, gateways refused 14,000 requests a second, while replicas had idle cores and their reads waited 1 to 5 ms. The tunnels of the three machines with the moved hosts' gateways took 0.94 to 0.98 of their core.
+  Each of the largest company's gateways refused about 1,000 bulk reads a second throughout, in both runs. I have not found what sends those.
+- From second 510, one of the five remaining replicas lost 38% of its cores. Every quorum needed it, and at most 10% of the writes were on time until the site had caught up.
+- The site's loss stalled writes for 566 ms. Its replicas had executed the missed blocks 55 s after their return. **The report says that they were healthy after 6 s,** so its `rejoin_ms` can precede the catch-up. In run 1 the two agreed.
+- Each of the four view changes had a fault of the primary as its cause.
+
+## What stands in the way
+
+The whole run may have 1.8 s of late requests. Each of these has more:
+
+| Cause | Evidence | What might remove it |
+|---|---|---|
+| 10,000 writes a second, which are two thirds of the run's writes | 8,800 are executed. The watches ask for about 175,000 reads a second, and replicas serve 125,000 to 145,000 beside those writes. The votes take about 100 ms at the primary | A watched change that carries its value, so that it costs no read per host |
+| Five replicas alone | The slowest one sets every request's time, and a replica uses 4.6 times its limit of 0.75 cores | Less work per read ([2800](2800-a-replica-s-time-is-not-halved.md)) |
+| A catch-up | 55 to 68 s, at 120 to 650 blocks a second, with later rounds at every gateway | Faster replay, and no writes or repairs for a member that lags ([2416](../request-path/2416-a-member-that-lags.md)) |
+| A revocation each minute | 95 to 99% of the largest company's reads in the next 30 s of run 2. The worst seconds meet several replicas' collections | Collections at different times, and a smaller heap |
+| The test's network | The busiest gateways' tunnels are full even in `steady` | More machines for gateways, or a network without a tunnel. This part is not the product's, and I could not separate it |
+
+A fleet of 50,000 hosts and a cluster of 13 members did not run, because the present fleet is already past the limit.
