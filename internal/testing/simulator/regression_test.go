@@ -303,8 +303,28 @@ func TestWritesSucceedInSeedsWithAllOptions(t *testing.T) {
 // The company is removed and added again. Its replica then fetches the large blocks of 20 epochs a few at a time.
 func TestReturningCompanyCatchesUpThroughManyEpochsInTime(t *testing.T) {
 	t.Parallel()
-	failure := RunSeed(DrawOptions(8211208)).Failure
-	knownbugtest.ExpectFailure(t, `every correct replica to catch up and serve`, func(t require.TestingT) {
-		require.Nil(t, failure, "%v", failure)
-	})
+	requireSeedFailure(t, 8211208, `every correct replica to catch up and serve`)
+}
+
+func requireSeedFailure(t *testing.T, seed uint64, failurePattern string) {
+	t.Helper()
+	failure := RunSeed(DrawOptions(seed)).Failure
+	knownbugtest.ExpectFailure(t, failurePattern, func(t require.TestingT) { require.Nil(t, failure, "%v", failure) })
+}
+
+func TestWriteIsSavedInTimeBesideFaultyGatewaysAndAByzantineMember(t *testing.T) {
+	t.Parallel()
+	requireSeedFailure(t, 2008310260, `waiting for a receipt`)
+	requireSeedFailure(t, 10008310649, `waiting for a receipt`)
+}
+
+func TestSharedNamespaceIsCreatedInTime(t *testing.T) {
+	t.Parallel()
+	requireSeedFailure(t, 2008311576, `waiting for the shared namespace`)
+	requireSeedFailure(t, 10008310745, `waiting for the shared namespace`)
+}
+
+func TestRepairInstallsOnlyACertifiedCheckpoint(t *testing.T) {
+	t.Parallel()
+	requireSeedFailure(t, 3008311039, `which only 4 correct members state`)
 }
