@@ -303,28 +303,29 @@ func TestWritesSucceedInSeedsWithAllOptions(t *testing.T) {
 // The company is removed and added again. Its replica then fetches the large blocks of 20 epochs a few at a time.
 func TestReturningCompanyCatchesUpThroughManyEpochsInTime(t *testing.T) {
 	t.Parallel()
-	requireSeedFailure(t, 8211208, `every correct replica to catch up and serve`)
+	knownbugtest.ExpectFailure(t, `every correct replica to catch up and serve`, buildSeedCheck(8211208))
 }
 
-func requireSeedFailure(t *testing.T, seed uint64, failurePattern string) {
-	t.Helper()
+// buildSeedCheck runs a seed, and returns the assertion that it has passed.
+func buildSeedCheck(seed uint64) func(require.TestingT) {
 	failure := RunSeed(DrawOptions(seed)).Failure
-	knownbugtest.ExpectFailure(t, failurePattern, func(t require.TestingT) { require.Nil(t, failure, "%v", failure) })
+	return func(t require.TestingT) { require.Nil(t, failure, "%v", failure) }
 }
 
 func TestWriteIsSavedInTimeBesideFaultyGatewaysAndAByzantineMember(t *testing.T) {
 	t.Parallel()
-	requireSeedFailure(t, 2008310260, `waiting for a receipt`)
-	requireSeedFailure(t, 10008310649, `waiting for a receipt`)
+	knownbugtest.ExpectFailure(t, `waiting for a receipt`, buildSeedCheck(2008310260))
+	knownbugtest.ExpectFailure(t, `waiting for a receipt`, buildSeedCheck(10008310649))
+	knownbugtest.ExpectFailure(t, `waiting for a receipt`, buildSeedCheck(3008311678))
 }
 
 func TestSharedNamespaceIsCreatedInTime(t *testing.T) {
 	t.Parallel()
-	requireSeedFailure(t, 2008311576, `waiting for the shared namespace`)
-	requireSeedFailure(t, 10008310745, `waiting for the shared namespace`)
+	knownbugtest.ExpectFailure(t, `waiting for the shared namespace`, buildSeedCheck(2008311576))
+	knownbugtest.ExpectFailure(t, `waiting for the shared namespace`, buildSeedCheck(10008310745))
 }
 
 func TestRepairInstallsOnlyACertifiedCheckpoint(t *testing.T) {
 	t.Parallel()
-	requireSeedFailure(t, 3008311039, `which only 4 correct members state`)
+	knownbugtest.ExpectFailure(t, `which only 4 correct members state`, buildSeedCheck(3008311039))
 }
