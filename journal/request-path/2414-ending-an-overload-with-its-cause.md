@@ -33,4 +33,4 @@ The first two changes were measured together, at 8067a520 with a surge of 12 s: 
 
 ## A change without a clear gain
 
-A throttled lane waits for half its queueing delay between batches, so what it sends is already 40 to 60 ms old. I limited that wait to 10 ms. Measured by itself, in three alternating runs from 16 hosts, it had 48, 58 and 59 thousand reads a second within 500 ms, against 37, 72 and 68 without it. The first round had much steal, and the saturations, which it cannot affect, differed as much. So it shows no gain in throughput. Without it, the simulated fleet's overload test failed, with 86% of 50 puts on time instead of the required 90. So it stays, and every measured build has it. That test is near its bound either way.
+A throttled lane waits for half its queueing delay between batches, so what it sends is already 40 to 60 ms old. I limited that wait to 10 ms. Measured by itself, in three alternating runs from 16 hosts, it had 48, 58 and 59 thousand reads a second within 500 ms, against 37, 72 and 68 without it. The first round had much steal, and the saturations, which it cannot affect, differed as much. So it shows no gain in throughput. Without it, the simulated fleet's overload test failed, with 86% of 50 puts on time instead of the required 90. So it stays. That test is near its bound either way.

@@ -8,3 +8,5 @@ The remaining watches could not subscribe, and polled. A full quota of sessions 
 **Fix.** It now also closes the least recently used channels with subscriptions that have been idle for 30 s. A live host checks its watches every 5 s.
 
 **Rejected.** A quota of 1 GiB would also have sufficed, and a fleet with 2,000,000 watches in one company needs it. But two Byzantine companies could then take 4 GiB of every replica.
+
+**Result.** In the next whole run no replica refused a subscription, but the phase was no better ([3021](../performance/3021-the-whole-consortium.md)). So the quota did not cause the gateways' refusals.

@@ -69,3 +69,4 @@ The simulator, the harness, checkers and fault runs. [The main index](../README.
 | [3122-bytes-and-work-per-company](3122-bytes-and-work-per-company.md) | Bytes and work per company |
 | [3150-final-check-of-independent-requests](3150-final-check-of-independent-requests.md) | A recorded check of shared results, omitted members and refusals beside Byzantine members, and the earlier reproductions |
 | [3170-review-after-the-deletion-of-streams](3170-review-after-the-deletion-of-streams.md) | Two known issues that went only with their tests, a loosened limit, and an undercharged response |
+| [3171-the-checks-of-the-release](3171-the-checks-of-the-release.md) | The last checks, and the simulator seeds that still fail |
